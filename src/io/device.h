@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/buffer.h"
@@ -8,6 +10,12 @@
 #include "base/units.h"
 
 namespace walbd {
+
+class Device;
+class EventLoop;
+
+// Creates a Device on the calling thread's loop. It may be called from several threads at once.
+using DeviceFactory = std::function<Result<std::unique_ptr<Device>>(EventLoop& loop)>;
 
 // The unit that every device writes atomically.
 inline constexpr uint64_t kMinSectorSize = 512;
@@ -47,6 +55,14 @@ class Device {
   // Durably zeroes the bytes after GetSize(), which a disk has if its size is not a multiple of
   // 4 KiB. The call blocks, and no other operation may be in flight.
   virtual Status ErasePartialBlock() { return {}; }
+  // Returns a factory of further Devices for the same disk. The disk stays locked until the factory
+  // and all of its Devices are destroyed. A Sync covers only the writes of its own Device, and
+  // until then the other Devices may read the earlier content.
+  virtual DeviceFactory Share() const {
+    return [](EventLoop& /*loop*/) -> Result<std::unique_ptr<Device>> {
+      return MakeError(ErrorCode::kUnsupported, "the device cannot be shared between loops");
+    };
+  }
 };
 
 }  // namespace walbd

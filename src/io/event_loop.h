@@ -47,6 +47,14 @@ class EventLoop {
   // The stream queues sends until it is connected. A failure is reported through OnClosed.
   virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
 
+  // Thread-safe. Runs `function` on the loop's thread, in the order of the calls.
+  virtual void Post(std::move_only_function<void()> function) = 0;
+  // Continues a connected `stream` of this loop, with its unconsumed and unsent bytes, on `target`,
+  // which is another loop of the process. `on_moved` runs there, unless the stream has failed. It
+  // must not be called from the stream's own OnReceive: pause the stream and call it from a Timer.
+  virtual void MoveStream(std::unique_ptr<Stream> stream, EventLoop& target,
+                          AcceptHandler on_moved) = 0;
+
  protected:
   // Returns when RunTimers next has work. It is in the past if a timer is already due.
   std::optional<TimePoint> GetNextDeadline() const;

@@ -121,6 +121,14 @@ Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
   return *create_size;
 }
 
+// The duplicate shares the lock of `file`.
+Result<DeviceFile> DuplicateDeviceFile(const DeviceFile& file) {
+  FileDescriptor descriptor(::fcntl(file.descriptor.Get(), F_DUPFD_CLOEXEC, 0));
+  if (!descriptor.IsValid()) return MakeSystemError(errno, "cannot duplicate " + file.path);
+  return DeviceFile{std::move(descriptor), file.path, file.size, file.is_on_tmpfs,
+                    file.physical_sector_size};
+}
+
 }  // namespace
 
 Result<DeviceFile> OpenDeviceFile(const std::string& path, std::optional<uint64_t> create_size) {
@@ -156,6 +164,16 @@ Result<std::unique_ptr<FileDeviceBase>> CreateFileDevice(UringLoop& loop, Device
   const Result<Ring*> ring = loop.GetRing();
   if (!ring) return std::unexpected(ring.error());
   return std::make_unique<RingDevice>(loop, **ring, std::move(file));
+}
+
+DeviceFactory FileDeviceBase::Share() const {
+  return [file = std::make_shared<const Result<DeviceFile>>(DuplicateDeviceFile(file_))](
+             EventLoop& loop) -> Result<std::unique_ptr<Device>> {
+    if (!*file) return std::unexpected(file->error());
+    Result<DeviceFile> duplicate = DuplicateDeviceFile(**file);
+    if (!duplicate) return std::unexpected(std::move(duplicate.error()));
+    return CreateFileDevice(dynamic_cast<UringLoop&>(loop), std::move(*duplicate));
+  };
 }
 
 Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,

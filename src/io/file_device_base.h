@@ -53,6 +53,7 @@ class FileDeviceBase : public Device {
   void Preallocate(uint64_t offset, uint64_t size) final;
   std::optional<uint64_t> FindAllocatedOffset(uint64_t offset) final;
   Status ErasePartialBlock() final;
+  DeviceFactory Share() const final;
 
   // `operation` has been validated.
   virtual void Execute(FileOperation operation) = 0;

@@ -166,6 +166,16 @@ std::unique_ptr<Stream> UringLoop::AdoptStream(DetachedStream detached) {
   return stream;
 }
 
+void UringLoop::MoveStream(std::unique_ptr<Stream> stream, EventLoop& target,
+                           AcceptHandler on_moved) {
+  Result<DetachedStream> detached = DetachStream(std::move(stream));
+  if (!detached) return;
+  target.Post([&loop = dynamic_cast<UringLoop&>(target), detached = std::move(*detached),
+               on_moved = std::move(on_moved)]() mutable {
+    on_moved(loop.AdoptStream(std::move(detached)));
+  });
+}
+
 Result<Ring*> UringLoop::GetRing() {
   if (ring_) return ring_.get();
   Result<std::unique_ptr<Ring>> ring = Ring::Create();

@@ -67,8 +67,6 @@ class UringLoop final : public EventLoop {
   void Run();
   // Thread-safe. Makes the current or next call of Run return.
   void Stop();
-  // Thread-safe. Runs `function` on the loop's thread, in the order of the calls.
-  void Post(std::move_only_function<void()> function);
 
   // Handles events until `task` has finished, and returns its result. Stop does not interrupt it.
   template <typename T>
@@ -132,6 +130,9 @@ class UringLoop final : public EventLoop {
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address) override;
+  void Post(std::move_only_function<void()> function) override;
+  void MoveStream(std::unique_ptr<Stream> stream, EventLoop& target,
+                  AcceptHandler on_moved) override;
 
  private:
   UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event);

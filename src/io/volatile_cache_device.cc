@@ -46,6 +46,14 @@ class VolatileCacheDevice final : public Device {
     return backing_->FindAllocatedOffset(offset);
   }
   Status ErasePartialBlock() override { return backing_->ErasePartialBlock(); }
+  DeviceFactory Share() const override {
+    return
+        [create_backing = backing_->Share()](EventLoop& loop) -> Result<std::unique_ptr<Device>> {
+          Result<std::unique_ptr<Device>> backing = create_backing(loop);
+          if (!backing) return backing;
+          return MakeVolatileCacheDevice(loop, std::move(*backing));
+        };
+  }
 
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
     const Range range{offset, destination.size()};

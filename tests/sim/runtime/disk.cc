@@ -120,13 +120,19 @@ class Disk::SimulatedDevice final : public Device {
     return indexes.front() * kBlockSize;
   }
 
+  DeviceFactory Share() const override {
+    return [&disk = disk_](EventLoop& loop) -> Result<std::unique_ptr<Device>> {
+      return disk.AddDevice(dynamic_cast<Process&>(loop));
+    };
+  }
+
   size_t GetPendingOperationCount() const { return operations_.size(); }
 
   // Abandons the pending operations. Their callbacks are kept until the device is destroyed.
   void Detach() {
     if (!std::exchange(is_attached_, false)) return;
     lifetime_.reset();
-    disk_.open_device_ = nullptr;
+    std::erase(disk_.open_devices_, this);
     ApplyPendingPartially(disk_.image_);
   }
 
@@ -332,23 +338,32 @@ Disk::Disk(Simulation& simulation, uint64_t size, DiskOptions options)
   WALBD_CHECK(size % kBlockSize == 0);
 }
 
-Disk::~Disk() {
-  if (open_device_ != nullptr) open_device_->Detach();
-}
+Disk::~Disk() { DetachDevices(); }
 
 std::unique_ptr<Device> Disk::Open(Process& process) {
-  WALBD_CHECK(open_device_ == nullptr && process.IsAlive());
+  WALBD_CHECK(open_devices_.empty());
+  return AddDevice(process);
+}
+
+std::unique_ptr<Device> Disk::AddDevice(Process& process) {
+  WALBD_CHECK(process.IsAlive());
   auto device = std::make_unique<SimulatedDevice>(*this, process);
-  open_device_ = device.get();
+  open_devices_.push_back(device.get());
   return device;
 }
 
+void Disk::DetachDevices() {
+  while (!open_devices_.empty()) open_devices_.back()->Detach();
+}
+
 size_t Disk::GetPendingOperationCount() const {
-  return open_device_ == nullptr ? 0 : open_device_->GetPendingOperationCount();
+  size_t count = 0;
+  for (const SimulatedDevice* device : open_devices_) count += device->GetPendingOperationCount();
+  return count;
 }
 
 void Disk::CutPower() {
-  if (open_device_ != nullptr) open_device_->Detach();
+  DetachDevices();
   image_.DropUnsyncedVersions(simulation_.GetRandom());
 }
 
@@ -384,13 +399,13 @@ void Disk::FlipBit(uint64_t offset, unsigned bit_index) {
 DiskImage Disk::TakeSnapshot() {
   DiskImage snapshot;
   snapshot.AssignContent(image_);
-  if (open_device_ != nullptr) open_device_->ApplyPendingPartially(snapshot);
+  for (SimulatedDevice* device : open_devices_) device->ApplyPendingPartially(snapshot);
   snapshot.DropUnsyncedVersions(simulation_.GetRandom());
   return snapshot;
 }
 
 void Disk::RestoreSnapshot(DiskImage snapshot) {
-  WALBD_CHECK(open_device_ == nullptr);
+  WALBD_CHECK(open_devices_.empty());
   image_.AssignContent(std::move(snapshot));
 }
 

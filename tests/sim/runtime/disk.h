@@ -40,8 +40,9 @@ class Disk {
   Disk& operator=(const Disk&) = delete;
   ~Disk();
 
-  // At most one Device of a live process is open at a time. When it is destroyed or its process is
-  // killed, any subset of the sectors of its pending writes is left on the disk, unsynced.
+  // No Device of a live process may be open. Device::Share opens further ones. When one is
+  // destroyed or its process is killed, any subset of the sectors of its pending writes is left on
+  // the disk, unsynced.
   std::unique_ptr<Device> Open(Process& process);
 
   uint64_t GetSize() const { return size_; }
@@ -92,11 +93,14 @@ class Disk {
  private:
   class SimulatedDevice;
 
+  std::unique_ptr<Device> AddDevice(Process& process);
+  void DetachDevices();
+
   Simulation& simulation_;
   uint64_t size_;
   DiskOptions options_;
   DiskImage image_;
-  SimulatedDevice* open_device_ = nullptr;
+  std::vector<SimulatedDevice*> open_devices_;
   TimePoint busy_until_;
   uint64_t operation_count_ = 0;
   absl::btree_map<uint64_t, uint32_t> read_failure_counts_;  // By block index.

@@ -4,8 +4,16 @@
 #include <utility>
 
 #include "tests/sim/runtime/simulation.h"
+#include "tests/sim/runtime/socket.h"
 
 namespace walbd::sim {
+namespace {
+
+constexpr Duration kMaxWakeupTime = 50us;
+constexpr Duration kMaxPreemptionTime = 5ms;
+constexpr double kPreemptionProbability = 0.02;
+
+}  // namespace
 
 Process::Process(Simulation& simulation, std::string host)
     : simulation_(simulation), host_(std::move(host)), random_(simulation.GetRandom().Generate()) {}
@@ -23,9 +31,31 @@ std::unique_ptr<Stream> Process::Connect(const std::string& address) {
   return simulation_.GetNetwork().Connect(*this, address);
 }
 
+void Process::MoveStream(std::unique_ptr<Stream> stream, EventLoop& target,
+                         AcceptHandler on_moved) {
+  Socket::MoveStream(*stream, dynamic_cast<Process&>(target));
+  target.Post([stream = std::move(stream), on_moved = std::move(on_moved)]() mutable {
+    on_moved(std::move(stream));
+  });
+}
+
+Process& Process::CreateThread() {
+  Process& thread = simulation_.CreateProcess(host_);
+  thread.main_thread_ = main_thread_;
+  thread.identity_ = identity_;
+  threads_.push_back(&thread);
+  return thread;
+}
+
+void Process::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  for (Process* thread : threads_) thread->SetPaused(is_paused);
+}
+
 void Process::Kill(KillMode mode) {
   WALBD_CHECK(!is_in_iteration_);
   is_alive_ = false;
+  for (Process* thread : threads_) thread->Kill(mode);
   while (!kill_observers_.empty()) {
     kill_observers_.extract(kill_observers_.begin()).mapped()(mode);
   }
@@ -34,7 +64,16 @@ void Process::Kill(KillMode mode) {
 }
 
 void Process::Post(Callback<> callback) {
-  if (is_alive_) posted_callbacks_.push_back(std::move(callback));
+  if (!is_alive_) return;
+  const Process* sender = simulation_.GetRunningProcess();
+  if (sender != nullptr && sender != this && sender->main_thread_ == main_thread_ &&
+      posted_callbacks_.empty()) {
+    const bool is_preempted = random_.GenerateBool(kPreemptionProbability);
+    const Duration delay =
+        random_.GenerateDuration(1us, is_preempted ? kMaxPreemptionTime : kMaxWakeupTime);
+    busy_until_ = std::max(busy_until_, GetTime() + delay);
+  }
+  posted_callbacks_.push_back(std::move(callback));
 }
 
 void Process::PostAtIterationEnd(Callback<> callback) {

@@ -20,8 +20,9 @@ enum class KillMode : uint8_t {
   kPowerCut,  // Peers see nothing until the host restarts. Its open disks lose power.
 };
 
-// A simulated single-threaded process. An iteration runs the posted callbacks, then the timers, and
-// then transmits. Each iteration occupies the process for a random time, so that events batch.
+// A simulated process, or a further thread of one. An iteration runs the posted callbacks, then the
+// timers, and then transmits. Each iteration occupies the thread for a random time, so that events
+// batch.
 class Process final : public EventLoop {
  public:
   Process(Simulation& simulation, std::string host);
@@ -34,6 +35,15 @@ class Process final : public EventLoop {
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address) override;
+  // Runs `callback` in the next iteration, unless the process is killed first. A call from another
+  // thread of the process delays that iteration by a random time.
+  void Post(Callback<> callback) override;
+  void MoveStream(std::unique_ptr<Stream> stream, EventLoop& target,
+                  AcceptHandler on_moved) override;
+
+  // Returns a new loop with the host and the identity of this one. Pause, Resume and Kill of this
+  // process apply to it too.
+  Process& CreateThread();
 
   Simulation& GetSimulation() const { return simulation_; }
   const std::string& GetHost() const { return host_; }
@@ -46,15 +56,13 @@ class Process final : public EventLoop {
   bool IsPaused() const { return is_paused_; }
 
   // Like SIGSTOP and SIGCONT: the clock, the disks and the socket buffers keep working.
-  void Pause() { is_paused_ = true; }
-  void Resume() { is_paused_ = false; }
+  void Pause() { SetPaused(true); }
+  void Resume() { SetPaused(false); }
   // No callback of the process runs after this, and nothing that its objects do, destructors
   // included, reaches a disk or the network. The caller then destroys those objects. Not to be
   // called from a callback of the same process: use Simulation::Schedule.
   void Kill(KillMode mode);
 
-  // Runs `callback` in the next iteration, unless the process is killed first.
-  void Post(Callback<> callback);
   // Runs `callback` at the end of the current iteration, or of the next if none is running.
   void PostAtIterationEnd(Callback<> callback);
 
@@ -67,12 +75,15 @@ class Process final : public EventLoop {
  private:
   friend class Simulation;
 
+  void SetPaused(bool is_paused);
   TimePoint GetNextIterationTime() const;
   void RunIteration();
   void RunCallbacks(std::vector<Callback<>>& callbacks);
 
   Simulation& simulation_;
   std::string host_;
+  const Process* main_thread_ = this;
+  std::vector<Process*> threads_;
   std::optional<PeerIdentity> identity_;
   Random random_;
   bool is_alive_ = true;

@@ -10,15 +10,21 @@ namespace walbd::sim {
 class Socket::SimulatedStream final : public Stream {
  public:
   explicit SimulatedStream(std::shared_ptr<Socket> socket)
-      : socket_(std::move(socket)),
-        kill_observer_id_(
-            socket_->process_.AddKillObserver([this](KillMode mode) { socket_->OnKill(mode); })) {}
+      : socket_(std::move(socket)), kill_observer_id_(ObserveKill()) {}
   SimulatedStream(const SimulatedStream&) = delete;
   SimulatedStream& operator=(const SimulatedStream&) = delete;
   ~SimulatedStream() override {
-    socket_->process_.RemoveKillObserver(kill_observer_id_);
+    socket_->process_->RemoveKillObserver(kill_observer_id_);
     socket_->handler_ = nullptr;
     socket_->Close();
+  }
+
+  void MoveTo(Process& target) {
+    socket_->process_->RemoveKillObserver(kill_observer_id_);
+    socket_->process_ = &target;
+    socket_->handler_ = nullptr;
+    socket_->is_receive_paused_ = false;
+    kill_observer_id_ = ObserveKill();
   }
 
   void SetHandler(StreamHandler* handler) override {
@@ -47,6 +53,10 @@ class Socket::SimulatedStream final : public Stream {
   }
 
  private:
+  uint64_t ObserveKill() {
+    return socket_->process_->AddKillObserver([this](KillMode mode) { socket_->OnKill(mode); });
+  }
+
   std::shared_ptr<Socket> socket_;
   uint64_t kill_observer_id_;
   const PeerIdentity default_identity_{.role = Role::kAdmin, .name = "admin"};
@@ -77,10 +87,16 @@ void Socket::ByteQueue::MoveTo(ByteQueue& destination, size_t count) {
 }
 
 Socket::Socket(Process& process)
-    : process_(process), simulation_(process.GetSimulation()), network_(simulation_.GetNetwork()) {}
+    : process_(&process),
+      simulation_(process.GetSimulation()),
+      network_(simulation_.GetNetwork()) {}
 
 std::unique_ptr<Stream> Socket::CreateStream(std::shared_ptr<Socket> socket) {
   return std::make_unique<SimulatedStream>(std::move(socket));
+}
+
+void Socket::MoveStream(Stream& stream, Process& target) {
+  dynamic_cast<SimulatedStream&>(stream).MoveTo(target);
 }
 
 void Socket::Pair(const std::shared_ptr<Socket>& client, const std::shared_ptr<Socket>& server) {
@@ -88,8 +104,8 @@ void Socket::Pair(const std::shared_ptr<Socket>& client, const std::shared_ptr<S
   client->peer_host_ = server->GetHost();
   server->peer_ = client;
   server->peer_host_ = client->GetHost();
-  client->peer_identity_ = server->process_.GetIdentity();
-  server->peer_identity_ = client->process_.GetIdentity();
+  client->peer_identity_ = server->process_->GetIdentity();
+  server->peer_identity_ = client->process_->GetIdentity();
   client->CheckPeerRole();
   client->ScheduleTransmit();
 }
@@ -136,7 +152,7 @@ void Socket::OnKill(KillMode mode) {
 void Socket::ScheduleTransmit() {
   if (is_transmit_scheduled_ || send_queue_.size == 0 || peer_host_.empty()) return;
   is_transmit_scheduled_ = true;
-  process_.PostAtIterationEnd([self = shared_from_this()] { self->Transmit(); });
+  process_->PostAtIterationEnd([self = shared_from_this()] { self->Transmit(); });
 }
 
 void Socket::Transmit() {
@@ -201,11 +217,13 @@ void Socket::DeliverSegment() {
 void Socket::ScheduleReceive() {
   if (is_receive_scheduled_) return;
   is_receive_scheduled_ = true;
-  process_.Post([self = shared_from_this()] { self->Receive(); });
+  process_->Post([self = shared_from_this(), process = process_] {
+    self->is_receive_scheduled_ = false;
+    process == self->process_ ? self->Receive() : self->ScheduleReceive();
+  });
 }
 
 void Socket::Receive() {
-  is_receive_scheduled_ = false;
   if (!CanReceive()) return;
   if (const std::shared_ptr<Socket> peer = peer_.lock(); peer && arrived_bytes_.size > 0) {
     peer->unread_sent_bytes_ -= arrived_bytes_.size;

@@ -22,9 +22,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
   explicit Socket(Process& process);
 
   static std::unique_ptr<Stream> CreateStream(std::shared_ptr<Socket> socket);
+  // Gives a stream of CreateStream to another thread of its process, without a handler.
+  static void MoveStream(Stream& stream, Process& target);
   static void Pair(const std::shared_ptr<Socket>& client, const std::shared_ptr<Socket>& server);
 
-  const std::string& GetHost() const { return process_.GetHost(); }
+  const std::string& GetHost() const { return process_->GetHost(); }
   const std::string& GetPeerHost() const { return peer_host_; }
   bool IsOpen() const { return state_ == State::kOpen; }
 
@@ -67,7 +69,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void CallOnReceive();
   bool CanReceive() const { return handler_ != nullptr && !is_receive_paused_; }
 
-  Process& process_;
+  Process* process_;
   Simulation& simulation_;
   Network& network_;
   State state_ = State::kOpen;
