@@ -32,6 +32,18 @@ uint32_t BlockRegion::AllocateSpillExtent() {
   return allocator_.Allocate();
 }
 
+bool BlockRegion::TryReserveExtents(uint64_t extent_count) {
+  if (extent_count > GetSpareCount()) return false;
+  ReserveExtents(extent_count);
+  return true;
+}
+
+std::optional<uint32_t> BlockRegion::AllocateReservedExtent() {
+  if (GetFreeCount() <= GetUnusedSpillReserve()) return std::nullopt;
+  ReleaseReservedExtents(1);
+  return allocator_.Allocate();
+}
+
 // A discard holds the file's lock, and on tmpfs the thread, so it covers only one extent.
 Task<> BlockRegion::DiscardExtent(uint32_t extent) {
   return device_.Discard(superblock_.GetExtentOffset(extent), kExtentSize);

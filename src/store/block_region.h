@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -38,9 +39,9 @@ class BlockRegion {
   ChecksumTable& GetChecksums() { return checksums_; }
   const ExtentAllocator& GetAllocator() const { return allocator_; }
   uint64_t GetFreeCount() const { return allocator_.GetFreeCount(); }
-  // The free extents beyond the spill reserve.
+  // The free extents beyond the spill reserve and those of ReserveExtents.
   uint64_t GetSpareCount() const {
-    return GetFreeCount() - std::min(GetFreeCount(), GetUnusedSpillReserve());
+    return GetFreeCount() - std::min(GetFreeCount(), GetUnusedSpillReserve() + reserved_count_);
   }
 
   // Whether the extents that `extents` lacks for `blocks` are spare. `blocks` is ascending.
@@ -59,6 +60,14 @@ class BlockRegion {
   uint32_t AllocateSpillExtent();
   // Precedes FreeExtent for `extent_count` extents of spills, so that they never count as spare.
   void ReturnToSpillReserve(uint64_t extent_count) { spill_extent_count_ -= extent_count; }
+
+  // Keeps `extent_count` spare extents for AllocateReservedExtent, or returns false.
+  bool TryReserveExtents(uint64_t extent_count);
+  // The same for recovery, whose estimate may exceed the spare extents.
+  void ReserveExtents(uint64_t extent_count) { reserved_count_ += extent_count; }
+  void ReleaseReservedExtents(uint64_t extent_count) { reserved_count_ -= extent_count; }
+  // Uses one reserved extent. It fails only if ReserveExtents has exceeded the spare extents.
+  std::optional<uint32_t> AllocateReservedExtent();
 
   // Returns the space of `extent` to the file system or drive. The extent stays allocated.
   Task<> DiscardExtent(uint32_t extent);
@@ -79,6 +88,7 @@ class BlockRegion {
   ExtentAllocator allocator_;
   uint64_t spill_reserve_ = 0;
   uint64_t spill_extent_count_ = 0;
+  uint64_t reserved_count_ = 0;
   OperationCounter reads_;
 };
 

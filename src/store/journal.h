@@ -95,8 +95,10 @@ class Journal {
   // The checkpoint log is durable up to `position`. Later batches record it.
   void SetCheckpointPosition(uint64_t position) { checkpoint_position_ = position; }
 
-  // The oldest durable batch that the flusher has not taken, or null.
-  const Batch* PeekBatch() const { return durable_count_ > 0 ? &batches_.front() : nullptr; }
+  // The durable batch at `index` among those that the flusher has not taken, or null.
+  const Batch* PeekBatch(size_t index = 0) const {
+    return index < durable_count_ ? &batches_[index] : nullptr;
+  }
   Batch TakeBatch();
   // The entries in the batches that the flusher has not taken.
   uint64_t GetEntryCount() const { return entry_count_; }
