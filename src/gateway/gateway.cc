@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "gateway/export_router.h"
+#include "gateway/loop_scheduler.h"
 #include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
 #include "gateway/relay_protocol.h"
@@ -20,7 +21,6 @@
 #include "gateway/vm_registry.h"
 #include "gateway/witness_file.h"
 #include "io/address.h"
-#include "io/loop_pool.h"
 #include "io/system_error.h"
 #include "io/thread.h"
 #include "metadata/access_policy.h"
@@ -275,9 +275,9 @@ class ThreadedGateway final : public Gateway {
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
     }
-    Result<std::unique_ptr<LoopPool>> pool = LoopPool::Start("gateway-io", loops);
-    if (!pool) return std::unexpected(std::move(pool.error()));
-    pool_ = std::move(*pool);
+    Result<std::unique_ptr<LoopScheduler>> scheduler = LoopScheduler::Start("gateway-io", loops);
+    if (!scheduler) return std::unexpected(std::move(scheduler.error()));
+    scheduler_ = std::move(*scheduler);
     return {};
   }
 
@@ -287,7 +287,7 @@ class ThreadedGateway final : public Gateway {
   MemoryBudget memory_budget_;
   std::unique_ptr<WitnessFile> witness_file_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
-  std::unique_ptr<LoopPool> pool_;
+  std::unique_ptr<LoopScheduler> scheduler_;
   std::optional<CatalogGate> catalog_gate_;
   std::optional<ExportRouter> router_;
   std::optional<VmRegistry> registry_;

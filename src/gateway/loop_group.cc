@@ -1,0 +1,87 @@
+#include "gateway/loop_group.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "io/clock.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kUnwatchedLoopPollInterval = 1ms;
+
+}  // namespace
+
+LoopGroup::LoopGroup(std::span<UringLoop* const> loops, SpinPolicy& spin_policy)
+    : first_loop_(*loops.front()), spin_policy_(spin_policy) {
+  for (UringLoop* loop : loops.subspan(1)) {
+    NestedLoop& nested = nested_loops_.emplace_back(NestedLoop{.loop = *loop});
+    Result<std::unique_ptr<Watch>> watch =
+        first_loop_.WatchReadable(loop->GetDescriptor(), [&nested] { nested.is_readable = true; });
+    if (watch) nested.watch = std::move(*watch);
+  }
+}
+
+void LoopGroup::RunRound(std::span<Duration> busy_times) {
+  const bool has_events = WaitForWork();
+  const TimePoint now = ReadClock();
+  if (has_events || first_loop_.GetWorkDeadline() <= now) {
+    busy_times.front() += first_loop_.HandleEvents();
+  }
+  for (size_t index = 1; NestedLoop & nested : nested_loops_) {
+    const bool may_have_events = std::exchange(nested.is_readable, false) || !nested.watch;
+    if ((may_have_events && nested.loop.CollectEvents(Duration::zero())) ||
+        nested.loop.GetWorkDeadline() <= now) {
+      busy_times[index] += nested.loop.HandleEvents();
+    }
+    ++index;
+  }
+}
+
+TimePoint LoopGroup::GetWorkDeadline() const {
+  TimePoint deadline = first_loop_.GetWorkDeadline();
+  for (const NestedLoop& nested : nested_loops_) {
+    deadline = std::min(deadline, nested.loop.GetWorkDeadline());
+  }
+  return deadline;
+}
+
+bool LoopGroup::WaitForWork() {
+  if (first_loop_.CollectEvents(Duration::zero())) return true;
+  const TimePoint start_time = ReadClock();
+  if (GetWorkDeadline() <= start_time) return false;
+  const TimePoint spin_deadline = start_time + spin_policy_.GetSpinLimit(start_time);
+  bool has_events = false;
+  bool has_work = false;
+  for (TimePoint now = start_time; !has_work && now < spin_deadline;) {
+    ::sched_yield();  // The thread that will produce the event may be waiting for this core.
+    const TimePoint previous_time = std::exchange(now, ReadClock());
+    spin_policy_.RecordPoll(previous_time, now);
+    has_events = first_loop_.CollectEvents(Duration::zero());
+    has_work = has_events || GetWorkDeadline() <= now;
+  }
+  if (!has_work) has_events = SleepUntilWork();
+  spin_policy_.RecordWait(ReadClock() - start_time);
+  return has_events;
+}
+
+bool LoopGroup::SleepUntilWork() {
+  const TimePoint now = ReadClock();
+  TimePoint deadline = TimePoint::max();
+  first_loop_.BeginSleep();
+  for (const NestedLoop& nested : nested_loops_) {
+    nested.loop.BeginSleep();
+    if (!nested.watch) deadline = now + kUnwatchedLoopPollInterval;
+  }
+  deadline = std::min(deadline, GetWorkDeadline());
+  const bool has_events = first_loop_.CollectEvents(
+      deadline == TimePoint::max() ? std::nullopt : std::optional(std::max(deadline, now) - now));
+  first_loop_.EndSleep();
+  for (const NestedLoop& nested : nested_loops_) nested.loop.EndSleep();
+  return has_events;
+}
+
+}  // namespace walbd
