@@ -155,8 +155,11 @@ def sample_cpu(process_ids: Mapping[str, int]) -> CpuSample:
 
 
 def read_peak_memory_bytes(process_id: int) -> int:
+    """Excludes the mapped pages of a store on tmpfs, which are the device's and not the node's."""
     status = Path(f"/proc/{process_id}/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) * KIB
+    peak_kib, shared_kib = (int(status.partition(field)[2].split()[0])
+                            for field in ("VmHWM:", "RssShmem:"))
+    return (peak_kib - shared_kib) * KIB
 
 
 def count_tcp_connections(local_port: int) -> int:

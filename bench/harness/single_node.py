@@ -14,6 +14,8 @@ from .steady_state import compute_prefill_passes
 
 LATENCY_METRIC = "write_p99.5_ms"  # A write waits for two nodes.
 MAX_DEFAULT_CLIENT_CORES = 12
+# On loopback the sender pays for waking the receiver, so the load generator never sleeps.
+CLIENT_POLL_US = 1_000_000
 
 
 def divide_cores(context: Context) -> tuple[list[int], list[int], list[int]]:
@@ -34,7 +36,7 @@ def start_node_load(context: Context, row: Row) -> Iterator[SteppedLoad]:
     with restrict_cores(other_cores), start_cluster(context, row.topology, node_cores) as cluster:
         options = ["--config", cluster.config_path, "--only-node", cluster.node_names[0],
                    "--create", load.volume_count, "--size", load.volume_mib * MIB, "--keep",
-                   "--read-back",
+                   "--read-back", "--poll-us", CLIENT_POLL_US,
                    "--prefill-passes", compute_prefill_passes(context, cluster, load)]
         with start_load(context, load, options, has_steps=True, cores=client_cores) as generator:
             generator.wait_for_stage("idle")

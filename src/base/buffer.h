@@ -109,4 +109,11 @@ class Buffer {
 // Consecutive bytes in several buffers.
 using BufferList = absl::InlinedVector<Buffer, 1>;
 
+// Unlike an initializer list, it does not copy `buffer`.
+inline BufferList MakeBufferList(Buffer&& buffer) {
+  BufferList buffers;
+  buffers.push_back(std::move(buffer));
+  return buffers;
+}
+
 }  // namespace walbd

@@ -1,7 +1,8 @@
 #include "base/checksum.h"
 
 #include <isa-l/crc.h>
-#include <xxhash.h>
+// It selects AVX2 or AVX-512 at run time. The library's default is SSE2.
+#include <xxh_x86dispatch.h>
 
 #include <climits>
 

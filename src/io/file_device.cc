@@ -125,8 +125,8 @@ Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
 Result<DeviceFile> DuplicateDeviceFile(const DeviceFile& file) {
   FileDescriptor descriptor(::fcntl(file.descriptor.Get(), F_DUPFD_CLOEXEC, 0));
   if (!descriptor.IsValid()) return MakeSystemError(errno, "cannot duplicate " + file.path);
-  return DeviceFile{std::move(descriptor), file.path, file.size, file.is_on_tmpfs,
-                    file.physical_sector_size};
+  return DeviceFile{std::move(descriptor),     file.path,         file.size, file.is_on_tmpfs,
+                    file.physical_sector_size, /*is_shared=*/true};
 }
 
 }  // namespace

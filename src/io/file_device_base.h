@@ -22,6 +22,7 @@ struct DeviceFile {
   uint64_t size = 0;
   bool is_on_tmpfs = false;
   uint64_t physical_sector_size = kBlockSize;
+  bool is_shared = false;  // Other threads write to the file too.
 };
 
 struct FileOperation {
@@ -59,6 +60,7 @@ class FileDeviceBase : public Device {
   virtual void Execute(FileOperation operation) = 0;
 
  protected:
+  bool IsShared() const { return file_.is_shared; }
   int GetDescriptor() const { return file_.descriptor.Get(); }
   // Applies a system call's `result`, which is a negated errno on failure. Returns false if the
   // operation must be continued. Otherwise it releases the buffers and schedules the callback.

@@ -20,28 +20,6 @@ constexpr size_t kCopiedRemainderDivisor = 32;
 
 }  // namespace
 
-Buffer ReceiveArena::GetFreeSpace(size_t min_size) {
-  if (chunks_.empty() || chunks_[current_index_].IsUnique() || kChunkSize - used_size_ < min_size) {
-    current_index_ = FindUnusedChunk();
-    used_size_ = 0;
-  }
-  return chunks_[current_index_].Slice(used_size_, kChunkSize - used_size_);
-}
-
-size_t ReceiveArena::FindUnusedChunk() {
-  // The lowest index keeps the set of chunks in use small, and so in the cache.
-  const auto unused = std::ranges::find_if(chunks_, &Buffer::IsUnique);
-  if (unused != chunks_.end()) return unused - chunks_.begin();
-  if (chunks_.size() < kMaxChunkCount) {
-    chunks_.push_back(Buffer::Allocate(kChunkSize));
-    return chunks_.size() - 1;
-  }
-  // The replaced chunk is freed with its last slice.
-  const size_t index = (current_index_ + 1) % kMaxChunkCount;
-  chunks_[index] = Buffer::Allocate(kChunkSize);
-  return index;
-}
-
 std::span<uint8_t> ReceiveBuffer::PrepareSpace(size_t required_size, size_t min_space_size) {
   required_size = std::max(required_size, size_ + 1);
   if (storage_.size() < std::max(required_size, size_ + min_space_size)) {

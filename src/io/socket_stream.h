@@ -32,7 +32,7 @@ struct SocketContext {
 
   EventLoop& loop;
   Poller& poller;
-  ReceiveArena receive_arena;
+  BufferArena receive_arena;
   std::vector<Buffer> free_send_chunks;
   std::vector<SocketStream*> streams_to_flush;  // Null where a stream was destroyed.
 };

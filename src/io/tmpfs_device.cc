@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <utility>
 
 #include "base/units.h"
@@ -25,7 +26,9 @@ TmpfsDevice::TmpfsDevice(EventLoop& loop, DeviceFile file)
     : FileDeviceBase(loop, std::move(file)),
       loop_(loop),
       foreground_timer_(loop, [this] { RunForegroundOperations(); }),
-      background_timer_(loop, [this] { RunBackgroundOperations(); }) {}
+      background_timer_(loop, [this] { RunBackgroundOperations(); }) {
+  if (IsShared()) mapped_writer_.emplace(GetDescriptor());
+}
 
 void TmpfsDevice::Execute(FileOperation operation) {
   // A sync has nothing to wait for on tmpfs.
@@ -73,15 +76,43 @@ void TmpfsDevice::RunBackgroundOperations() {
 
 uint64_t TmpfsDevice::RunOperations(std::deque<FileOperation>& queue, uint64_t budget_bytes) {
   uint64_t total_bytes = 0;
-  while (!queue.empty() && total_bytes < budget_bytes) {
+  size_t written_count = 0;  // Of the operations at the front of the queue.
+  while (!queue.empty() && (total_bytes < budget_bytes || written_count > 0)) {
+    if (written_count == 0) written_count = WriteThroughMapping(queue, budget_bytes - total_bytes);
     FileOperation& operation = queue.front();
-    const int64_t result = MakeSystemCall(operation);
+    auto result = static_cast<int64_t>(operation.size);
+    if (written_count > 0) {
+      --written_count;
+    } else {
+      result = MakeSystemCall(operation);
+    }
     if (!ApplyResult(operation, result < 0 ? -errno : result)) continue;
     total_bytes += operation.size;
     if (operation.type == Type::kDurableWrite) recent_durable_bytes_ += operation.size;
     queue.pop_front();
   }
   return total_bytes;
+}
+
+size_t TmpfsDevice::WriteThroughMapping(const std::deque<FileOperation>& queue,
+                                        uint64_t budget_bytes) {
+  if (!mapped_writer_) return 0;
+  uint64_t queued_bytes = 0;
+  for (const FileOperation& operation : queue) {
+    const bool is_write = operation.type == Type::kWrite || operation.type == Type::kDurableWrite;
+    // With more buffers, GetVectors would describe only a part of the operation.
+    if (queued_bytes >= budget_bytes || !is_write || operation.transferred_size != 0 ||
+        operation.buffers.size() > IOV_MAX ||
+        !mapped_writer_->TryQueueWrite(operation.offset, operation.size, operation.GetVectors())) {
+      break;
+    }
+    queued_bytes += operation.size;
+  }
+  size_t written_count = 0;
+  for (uint64_t size = mapped_writer_->WriteQueued();
+       size > 0 && size >= queue[written_count].size;)
+    size -= queue[written_count++].size;
+  return written_count;
 }
 
 int64_t TmpfsDevice::MakeSystemCall(const FileOperation& operation) const {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "io/file_device_base.h"
+#include "io/mapped_file_writer.h"
 
 namespace walbd {
 
@@ -24,9 +26,13 @@ class TmpfsDevice final : public FileDeviceBase {
   void RunBackgroundOperations();
   // Runs operations from `queue` until their sizes reach `budget_bytes`, and returns their total.
   uint64_t RunOperations(std::deque<FileOperation>& queue, uint64_t budget_bytes);
+  // Executes the writes at the front of `queue` with `mapped_writer_`, up to `budget_bytes`.
+  // Returns how many of them are complete.
+  size_t WriteThroughMapping(const std::deque<FileOperation>& queue, uint64_t budget_bytes);
   int64_t MakeSystemCall(const FileOperation& operation) const;
 
   EventLoop& loop_;
+  std::optional<MappedFileWriter> mapped_writer_;  // Only for a file that threads share.
   std::deque<FileOperation> foreground_queue_;
   std::deque<FileOperation> background_queue_;
   TimePoint iteration_time_;

@@ -7,6 +7,16 @@
 #include "base/units.h"
 
 namespace walbd {
+namespace {
+
+// At -O2, g++ vectorizes the loop only if `__restrict` is on parameters, and not on local
+// variables.
+[[gnu::noinline]] void XorBlock(uint8_t* __restrict output, const uint8_t* __restrict input) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < kBlockSize; ++index) output[index] ^= input[index];
+}
+
+}  // namespace
 
 Buffer MakeParityMask(uint64_t salt, uint64_t position) {
   std::array<uint8_t, sizeof(salt) + sizeof(position)> key{};
@@ -19,11 +29,8 @@ Buffer MakeParityMask(uint64_t salt, uint64_t position) {
 }
 
 void XorBlocks(const Buffer& parity, const Buffer& blocks) {
-  uint8_t* __restrict output = parity.data();
-  const uint8_t* const end = blocks.data() + blocks.size();
-  for (const uint8_t* __restrict input = blocks.data(); input < end; input += kBlockSize) {
-    for (size_t index = 0; index < kBlockSize; ++index) output[index] ^= input[index];
-  }
+  for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize)
+    XorBlock(parity.data(), blocks.data() + offset);
 }
 
 }  // namespace walbd

@@ -105,7 +105,7 @@ Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
   }
   const uint64_t position = GetHead();
   Batch& batch = batches_.emplace_back();
-  batch.header = Buffer::Allocate(RoundUp(GetRecordsOffset() + record_size, kBlockSize));
+  batch.header = batch_arena_.AllocateBlocks(RoundUp(GetRecordsOffset() + record_size, kBlockSize));
   WALBD_CHECK(batch.header.size() <= kMaxBatchHeaderSize);
   batch.position = position;
   batch.boot_count = boot_count_;
@@ -159,7 +159,10 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
                      .is_stamped = batch.IsStamped()};
   if (size == 0) return stored;
   Buffer& payload = stored.entry.payload;
-  if (!payload.IsAlignedForDirectIo()) payload = Buffer::CopyFrom(payload.span());
+  if (!payload.IsAlignedForDirectIo()) {
+    payload = payload_arena_.AllocateBlocks(size);
+    std::copy_n(entry.payload.data(), size, payload.data());
+  }
   if (batch.payloads.empty() || !batch.payloads.back().TryExtend(payload))
     batch.payloads.push_back(payload);
   return stored;
@@ -268,8 +271,7 @@ void Journal::WriteStampedBatch(Batch& batch, const BatchHeader& header) {
   batch.stamping_end_position = stamper_.GetEndPosition();
   const auto size = static_cast<uint32_t>(batch.end_position - batch.position);
   const Buffer prefix = std::exchange(sector_prefix_, {});
-  // A smaller allocation would not be aligned for direct I/O.
-  const Buffer bytes = Buffer::Allocate(std::max(prefix.size() + size, kDirectIoAlignment));
+  Buffer bytes = batch_arena_.AllocateBlocks(prefix.size() + size);
   std::copy_n(prefix.data(), prefix.size(), bytes.data());
   batch.checksum =
       EncodeStampedBatch({.header = header,
@@ -282,8 +284,7 @@ void Journal::WriteStampedBatch(Batch& batch, const BatchHeader& header) {
   batch.header = {};
   batch.payloads.clear();
   device_.WriteRing(superblock_.GetJournal(), batch.position - prefix.size(),
-                    {bytes.Slice(0, prefix.size() + size)},
-                    [this, &batch] { OnBatchWritten(batch); });
+                    MakeBufferList(std::move(bytes)), [this, &batch] { OnBatchWritten(batch); });
 }
 
 void Journal::WriteUnstampedBatch(Batch& batch, BatchHeader header) {

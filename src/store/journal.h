@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/buffer_arena.h"
 #include "base/duration_histogram.h"
 #include "store/device_io.h"
 #include "store/journal_format.h"
@@ -141,6 +142,9 @@ class Journal {
   // What precedes the head in its physical sector, if the store has moved to a device with larger
   // sectors since a crash. The boot record's batch has to repeat those bytes.
   Buffer sector_prefix_;
+  // Payloads are freed in about the order of their arrival, when they have been flushed.
+  BufferArena payload_arena_{/*max_chunk_count=*/16};
+  BufferArena batch_arena_{/*max_chunk_count=*/4};  // For the bytes of unwritten batches.
   std::deque<Batch> batches_;  // Durable, then submitted, then waiting. The last may take records.
   size_t durable_count_ = 0;
   size_t submitted_count_ = 0;

@@ -7,6 +7,8 @@
 #include <openssl/hmac.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -108,19 +110,17 @@ uint8_t* RecordCipher::Seal(ContentType type, GatherReader& content, size_t size
       static_cast<uint8_t>(body_size >> 8), static_cast<uint8_t>(body_size)};
   output = std::copy_n(header.data(), header.size(), output);
 
-  const IMB_MGR* functions = GetFunctions();
+  // One call on a copy is faster than a call for each piece (journal/node-write-path.md).
+  uint8_t* end = output;
+  while (end < output + size) {
+    const ByteSpan bytes = content.Read(output + size - end);
+    end = std::copy_n(bytes.data(), bytes.size(), end);
+  }
+  *end++ = std::to_underlying(type);
   gcm_context_data context;
-  const auto encrypt = [&](ByteSpan bytes) {
-    functions->gcm128_enc_update(&key_->data, &context, output, bytes.data(), bytes.size());
-    output += bytes.size();
-    return bytes.size();
-  };
-  functions->gcm128_init(&key_->data, &context, TakeNonce().data(), header.data(), header.size());
-  while (size != 0) size -= encrypt(content.Read(size));
-  const uint8_t type_byte = std::to_underlying(type);
-  encrypt({&type_byte, 1});
-  functions->gcm128_enc_finalize(&key_->data, &context, output, kTagSize);
-  return output + kTagSize;
+  GetFunctions()->gcm128_enc(&key_->data, &context, output, output, end - output,
+                             TakeNonce().data(), header.data(), header.size(), end, kTagSize);
+  return end + kTagSize;
 }
 
 std::optional<RecordCipher::Content> RecordCipher::Open(ByteSpan record, uint8_t* output) {
@@ -144,10 +144,11 @@ void RecordCipher::DeriveKey() {
 
 RecordCipher::Nonce RecordCipher::TakeNonce() {
   Nonce nonce = initialization_vector_;
-  for (size_t index = 0; index < sizeof(record_count_); ++index) {
-    nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(record_count_ >> (8 * index));
-  }
-  ++record_count_;
+  uint8_t* const counter_bytes = nonce.data() + nonce.size() - sizeof(record_count_);
+  uint64_t counter = 0;
+  std::memcpy(&counter, counter_bytes, sizeof(counter));
+  counter ^= std::byteswap(record_count_++);
+  std::memcpy(counter_bytes, &counter, sizeof(counter));
   return nonce;
 }
 

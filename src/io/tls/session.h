@@ -27,8 +27,8 @@ struct SessionOptions {
 };
 
 // The TLS 1.3 record layer of one connection after its handshake. Encryption gathers from the send
-// queue and decryption writes to the receive buffer, so neither needs another copy. An idle session
-// holds only its keys. It belongs to no loop, and may move between threads.
+// queue, and decryption writes to the receive buffer. An idle session holds only its keys. It
+// belongs to no loop, and may move between threads.
 class Session {
  public:
   // No record has used either secret yet.

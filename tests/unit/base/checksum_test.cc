@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include <numeric>
 #include <vector>
@@ -47,6 +48,17 @@ TEST(ChecksumTest, BlockWithZeroCrcIsNotAHole) {
   const std::vector<uint8_t> block = MakeBlockWithEmbeddedCrc(7, ~state);
   ASSERT_EQ(ComputeCrc32c(block), kHoleChecksum);
   EXPECT_NE(ComputeBlockChecksum(block.data()), kHoleChecksum);
+}
+
+// Stored hashes were computed with the library's default instruction set.
+TEST(ChecksumTest, BlockHashDoesNotDependOnTheInstructionSet) {
+  std::vector<uint8_t> bytes(kBlockSize + 64);
+  std::iota(bytes.begin(), bytes.end(), 0);
+  for (size_t offset = 0; offset < 64; ++offset) {
+    const uint64_t salt = offset * 0x9e37'79b9'7f4a'7c15;
+    EXPECT_EQ(ComputeBlockHash(&bytes[offset], salt),
+              static_cast<uint32_t>(XXH3_64bits_withSeed(&bytes[offset], kBlockSize, salt)));
+  }
 }
 
 TEST(ChecksumTest, HashSeparatesBlocksWhoseCrcsCollide) {

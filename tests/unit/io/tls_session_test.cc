@@ -111,7 +111,7 @@ class SessionTest : public testing::Test {
   FileDescriptor peer_socket_;
   SslPointer peer_;
   std::unique_ptr<Session> session_;
-  ReceiveArena arena_;
+  BufferArena arena_;
   ReceiveBuffer plaintext_{arena_};
 };
 
