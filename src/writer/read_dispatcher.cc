@@ -55,7 +55,7 @@ ReadDispatcher::ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, Memb
       hedge_timer_(loop, [this] { Hedge(); }) {}
 
 ReadDispatcher::Read& ReadDispatcher::Enqueue(ReadKind kind, BlockRange blocks) {
-  Read& read = reads_.try_emplace(reads_.end(), next_id_++)->second;
+  Read& read = *reads_.try_emplace(reads_.end(), next_id_++, std::make_unique<Read>())->second;
   read.kind = kind;
   read.blocks = blocks;
   dispatch_timer_.Defer();
@@ -79,7 +79,7 @@ void ReadDispatcher::SetEnabled(bool is_enabled) {
   // New ids make the replies to the earlier attempts unrecognizable.
   first_unsent_id_ = next_id_;
   for (auto& [read_id, read] : std::exchange(reads_, {})) {
-    read.attempt = {};
+    read->attempt = {};
     reads_.emplace_hint(reads_.end(), next_id_++, std::move(read));
   }
   sent_cost_ = 0;
@@ -113,8 +113,9 @@ void ReadDispatcher::Dispatch() {
   ++confirmation_round_;
   const TimePoint now = loop_.GetTime();
   const Duration hedge_delay = GetHedgeDelay();
-  for (; first_unsent_id_ < next_id_ && sent_cost_ < kMaxSentBlocks; ++first_unsent_id_) {
-    Read& read = reads_.at(first_unsent_id_);
+  for (auto position = reads_.find(first_unsent_id_);
+       position != reads_.end() && sent_cost_ < kMaxSentBlocks; ++position, ++first_unsent_id_) {
+    Read& read = *position->second;
     read.attempt.commit_seq = marks_.commit_seq;
     read.attempt.confirmation_round = confirmation_round_;
     read.attempt.start_time = now;
@@ -158,7 +159,7 @@ void ReadDispatcher::OnReply(MemberSession& member, Message& reply) {
   if (unanswered_count > 0) --unanswered_count;
   const auto position = reads_.find(read_id);
   if (position == reads_.end()) return;
-  Read& read = position->second;
+  Read& read = *position->second;
   const MemberMask mask = GetMask(member.GetIndex());
   if ((read.attempt.asked & mask) == 0) return;
   read.attempt.asked &= ~mask;
@@ -232,8 +233,9 @@ bool ReadDispatcher::IsConfirmed(const Read& read) const {
 }
 
 void ReadDispatcher::Complete(ReadMap::iterator position) {
-  const ReadMap::node_type node = reads_.extract(position);
-  Read& read = node.mapped();
+  const std::unique_ptr<Read> completed = std::move(position->second);
+  reads_.erase(position);
+  Read& read = *completed;
   mean_latency_ += (loop_.GetTime() - read.attempt.start_time - mean_latency_) / 64;
   sent_cost_ -= read.GetCost();
   --unconfirmed_count_;
@@ -252,7 +254,7 @@ void ReadDispatcher::OnProgress(const MemberSession& member) {
   const uint64_t round = member.GetProgress().confirmation_round;
   for (auto position = reads_.begin(); position != reads_.end() && unconfirmed_count_ > 0;) {
     const uint64_t read_id = position->first;
-    const Read& read = position->second;
+    const Read& read = *position->second;
     if (read_id >= first_unsent_id_ || read.attempt.confirmation_round > round) break;
     if (read.HasAnswer() && IsConfirmed(read)) {
       Complete(position);
@@ -269,7 +271,7 @@ void ReadDispatcher::OnMemberLost(const MemberSession& member) {
   if (reads_.empty() || reads_.begin()->first >= first_unsent_id_) return;
   for (auto& [read_id, read] : reads_) {
     if (read_id >= first_unsent_id_) break;
-    Read::Attempt& attempt = read.attempt;
+    Read::Attempt& attempt = read->attempt;
     attempt.asked &= ~GetMask(member.GetIndex());
     if (attempt.asked == 0) attempt.hedge_time = loop_.GetTime();
   }
@@ -325,8 +327,9 @@ void ReadDispatcher::Hedge() {
   const TimePoint now = loop_.GetTime();
   std::optional<TimePoint> next_time;
   bool is_any_late = false;
-  for (auto& [read_id, read] : reads_) {
+  for (const auto& [read_id, pending] : reads_) {
     if (read_id >= first_unsent_id_) break;
+    Read& read = *pending;
     Read::Attempt& attempt = read.attempt;
     if (attempt.hedge_time <= now) {
       is_any_late = true;

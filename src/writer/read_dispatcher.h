@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <array>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -70,7 +71,7 @@ class ReadDispatcher {
     }
   };
 
-  using ReadMap = std::map<uint64_t, Read>;  // By id.
+  using ReadMap = absl::btree_map<uint64_t, std::unique_ptr<Read>>;  // By id.
 
   struct MemberLoad {
     uint32_t unanswered_count = 0;

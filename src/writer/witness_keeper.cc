@@ -20,6 +20,10 @@ uint64_t ComputeMemberKey(const Member& member) {
 }  // namespace
 
 void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
+  witness_.commits.clear();
+  for (const auto& member : members_) {
+    witness_.commits.push_back({.member_key = ComputeMemberKey(member->GetMember())});
+  }
   const bool is_first_layout = std::exchange(witness_.generation, layout.generation) == 0;
   if (!is_first_layout || client_.GetWitnessStorage() == nullptr) return;
   slot_ = client_.GetWitnessStorage()->OpenSlot(layout.volume_id);
@@ -56,9 +60,8 @@ bool WitnessKeeper::Adopt(const CommitWitness& witness) {
 }
 
 void WitnessKeeper::CollectCommits() {
-  witness_.commits.clear();
-  for (const auto& member : members_) {
-    witness_.commits.push_back({ComputeMemberKey(member->GetMember()), member->GetCommitted()});
+  for (size_t index = 0; index < members_.size(); ++index) {
+    witness_.commits[index].position = members_[index]->GetCommitted();
   }
 }
 

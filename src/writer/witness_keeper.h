@@ -35,7 +35,7 @@ class WitnessKeeper {
 
   StoreClient& client_;
   const MemberSessions& members_;
-  CommitWitness witness_;
+  CommitWitness witness_;  // Its commits are ordered like `members_`.
   std::unique_ptr<WitnessStorage::Slot> slot_;
   bool has_unsent_commit_ = false;
   TimePoint send_time_ = client_.GetLoop().GetTime();
