@@ -3,45 +3,97 @@
 #include "base/checksum.h"
 
 namespace walbd {
+namespace {
 
-void BlockRegion::RestoreAllocation(const std::vector<bool>& is_used, uint64_t replica_count,
+constexpr Duration kExtentRetryInterval = 20ms;
+
+}  // namespace
+
+BlockRegion::BlockRegion(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                         ExtentPool& pool, const StoreStatistics& statistics)
+    : device_(device),
+      superblock_(superblock),
+      checksums_(loop, device, superblock, statistics),
+      pool_(pool),
+      release_timer_(loop,
+                     [this] {
+                       if (std::exchange(held_count_, 0) > 0) PublishWithheldCount();
+                     }),
+      retry_timer_(loop, [this] { on_retry_(); }) {}
+
+void BlockRegion::RestoreAllocation(const Roaring& mapped_extents, uint64_t replica_count,
                                     uint64_t spill_extent_count) {
-  allocator_ = ExtentAllocator(is_used);
-  checksums_.RemoveAllExcept(is_used);
+  checksums_.RemoveAllExcept(mapped_extents);
   spill_reserve_ = replica_count * kSpillExtentCount;
   spill_extent_count_ = spill_extent_count;
+  PublishWithheldCount();
 }
 
-bool BlockRegion::CanMapExtents(const ExtentMap& extents,
-                                std::span<const BlockRange> blocks) const {
-  const uint64_t spare_count = GetSpareCount();
-  // An entry of one range rarely needs the lookups.
-  return (blocks.size() == 1 && blocks.front().count <= spare_count) ||
-         CountUnmappedExtents(extents, blocks) <= spare_count;
+void BlockRegion::PublishWithheldCount() { pool_.Withhold(shard_index_, GetWithheld()); }
+
+bool BlockRegion::TryHoldExtents(uint64_t extent_count) const {
+  if (extent_count <= held_count_) return true;
+  if (pool_.TryWithhold(shard_index_, {GetUnusedSpillReserve() + extent_count, reserved_count_})) {
+    held_count_ = extent_count;
+    release_timer_.Defer();
+    return true;
+  }
+  if (superblock_.GetShardCount() > 1) retry_timer_.StartOrKeepEarlier(kExtentRetryInterval);
+  return false;
 }
 
 MappedExtent& BlockRegion::MapExtent(ExtentMap& extents, uint32_t logical_index) {
   if (MappedExtent* mapped = extents.Find(logical_index)) return *mapped;
-  const uint32_t extent = allocator_.Allocate();
+  if (held_count_ > 0) --held_count_;  // A recovery holds none.
+  const uint32_t extent = pool_.Allocate(shard_index_, GetWithheld());
   checksums_.Apply({extent, 0, kExtentBlocks, kHoleChecksum});
   return extents.Insert(logical_index, extent);
 }
 
+void BlockRegion::AddSpillReserve(uint64_t spill_extent_count) {
+  spill_reserve_ += kSpillExtentCount;
+  spill_extent_count_ += spill_extent_count;
+  held_count_ -= std::min<uint64_t>(held_count_, kSpillExtentCount);
+  PublishWithheldCount();
+}
+
+void BlockRegion::RemoveSpillReserves(uint64_t replica_count) {
+  if (replica_count == 0) return;
+  spill_reserve_ -= replica_count * kSpillExtentCount;
+  PublishWithheldCount();
+}
+
 uint32_t BlockRegion::AllocateSpillExtent() {
   ++spill_extent_count_;
-  return allocator_.Allocate();
+  return pool_.Allocate(shard_index_, GetWithheld());
+}
+
+void BlockRegion::ReturnToSpillReserve(uint64_t extent_count) {
+  spill_extent_count_ -= extent_count;
+  PublishWithheldCount();
 }
 
 bool BlockRegion::TryReserveExtents(uint64_t extent_count) {
-  if (extent_count > GetSpareCount()) return false;
+  if (!TryHoldExtents(extent_count)) return false;
+  held_count_ -= extent_count;
   ReserveExtents(extent_count);
   return true;
 }
 
+void BlockRegion::ReserveExtents(uint64_t extent_count) {
+  reserved_count_ += extent_count;
+  PublishWithheldCount();
+}
+
+void BlockRegion::ReleaseReservedExtents(uint64_t extent_count) {
+  reserved_count_ -= extent_count;
+  PublishWithheldCount();
+}
+
 std::optional<uint32_t> BlockRegion::AllocateReservedExtent() {
-  if (GetFreeCount() <= GetUnusedSpillReserve()) return std::nullopt;
-  ReleaseReservedExtents(1);
-  return allocator_.Allocate();
+  const std::optional<uint32_t> extent = pool_.AllocateEstimated(shard_index_);
+  if (extent) --reserved_count_;
+  return extent;
 }
 
 // A discard holds the file's lock, and on tmpfs the thread, so it covers only one extent.
@@ -50,15 +102,24 @@ Task<> BlockRegion::DiscardExtent(uint32_t extent) {
 }
 
 Task<> BlockRegion::DiscardFreeExtent(uint32_t extent) {
-  allocator_.MarkUsed(extent);
+  if (!pool_.TryAllocateSpare(extent)) co_return;
   co_await DiscardExtent(extent);
-  allocator_.Free(extent);
+  pool_.Free(extent);
 }
 
 Task<> BlockRegion::FreeExtent(uint32_t extent) {
+  if (disowned_extents_.removeChecked(extent)) co_return;
   co_await DiscardExtent(extent);
+  // This shard's write must not land after that of the next owner. The caller does not wait for
+  // it, because it may need the space of the caller's next discard.
+  const bool must_wait = superblock_.GetShardCount() > 1 && checksums_.MayBeWritingHomePage(extent);
   checksums_.Remove(extent);
-  allocator_.Free(extent);
+  must_wait ? tasks_.Spawn(FreeAfterHomePageWrite(extent)) : pool_.Free(extent);
+}
+
+Task<> BlockRegion::FreeAfterHomePageWrite(uint32_t extent) {
+  co_await checksums_.WaitForHomePage(extent);
+  pool_.Free(extent);
 }
 
 uint64_t CountUnmappedExtents(const ExtentMap& extents, std::span<const BlockRange> blocks) {

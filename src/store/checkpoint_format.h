@@ -16,15 +16,20 @@ inline constexpr uint64_t kCheckpointMagic = 0x5043'6462'6c61'77ULL;  // "walbdC
 inline constexpr uint64_t kRootMagic = 0x5452'6462'6c61'77ULL;        // "walbdRT"
 inline constexpr uint32_t kNoExtent = UINT32_MAX;
 
+// The source of a move between shards stores a move id without this bit, and the target with it.
+inline constexpr uint64_t kAdoptedMoveBit = 1;
+
 // What control records change in a replica.
 struct ReplicaSettings {
   uint64_t block_count = 0;
   bool is_suspect = false;
   std::vector<uint8_t> metadata;
+  uint64_t move_id = 0;  // Random, of the last move. Only the base state keeps it current.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.block_count, self.is_suspect, self.metadata);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(55, self.move_id); }
 };
 
 // Unstable entries whose journal space was freed. Their payloads fill `extents`, in order.
@@ -96,11 +101,16 @@ struct Checkpoint {
   // Of a full checkpoint: the least version of each delta page once the root is there. It needs
   // kIntegrityFormatVersion.
   std::vector<uint64_t> delta_page_versions;
+  // The progress of each shard, if there are several. It exposes a shard that has lost writes.
+  std::vector<uint64_t> shard_progress;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.is_full, self.journal, self.deleted_replica_ids, self.checksum_updates);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(30, self.delta_page_versions); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(30, self.delta_page_versions);
+    visit(55, self.shard_progress);
+  }
 };
 
 }  // namespace walbd

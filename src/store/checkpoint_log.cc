@@ -21,18 +21,26 @@ constexpr uint64_t kScrubReadSize = 256 * kKiB;  // It divides the size of the l
 
 }  // namespace
 
-Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {
+Task<Status> StartCheckpointLog(Device& device, Superblock superblock, size_t mirror,
+                                uint64_t position, BufferList full_checkpoint) {
   constexpr auto kDurability = Device::Durability::kOnCompletion;
-  constexpr uint64_t kPosition = 0;
-  const Buffer full_checkpoint =
-      SealRecord(kCheckpointMagic, superblock.salt, kPosition, Checkpoint{.is_full = true});
-  const Buffer root = SealRecord(kRootMagic, superblock.salt, kPosition);
-  Status status;
-  for (size_t mirror = 0; status && mirror < kRootOffsets.size(); ++mirror) {
-    status = co_await WriteDevice(device, superblock.GetCheckpointLog(mirror).offset,
-                                  full_checkpoint, kDurability);
-    if (status) status = co_await WriteDevice(device, kRootOffsets[mirror], root, kDurability);
+  uint64_t offset = superblock.GetCheckpointLog(mirror).offset;
+  for (const Buffer& chunk : full_checkpoint) {
+    const Status written = co_await WriteDevice(device, offset, chunk, kDurability);
+    if (!written) co_return written;
+    offset += chunk.size();
   }
+  const Buffer root = SealRecord(kRootMagic, superblock.salt, position);
+  co_return co_await WriteDevice(device, superblock.GetRootOffsets()[mirror], root, kDurability);
+}
+
+Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {
+  constexpr uint64_t kPosition = 0;
+  const BufferList full_checkpoint = {
+      SealRecord(kCheckpointMagic, superblock.salt, kPosition, Checkpoint{.is_full = true})};
+  Status status;
+  for (size_t mirror = 0; status && mirror < kRootOffsets.size(); ++mirror)
+    status = co_await StartCheckpointLog(device, superblock, mirror, kPosition, full_checkpoint);
   co_return status;
 }
 
@@ -48,7 +56,7 @@ CheckpointLog::CheckpointLog(EventLoop& loop, StoreDevice& device, const Superbl
 // The log before a root is reused only after both copies have moved on, so either copy is usable.
 Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
   std::optional<uint64_t> newest_position;
-  for (const uint64_t offset : kRootOffsets) {
+  for (const uint64_t offset : superblock_.GetRootOffsets()) {
     const Buffer block = co_await device_.ReadOrZero(offset, kBlockSize);
     const std::optional<ByteSpan> body = UnsealRecord(block.span(), kRootMagic);
     uint64_t salt = 0;
@@ -63,7 +71,7 @@ Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
 
 Task<> CheckpointLog::WriteRoot(uint64_t position) {
   const Buffer root = SealRecord(kRootMagic, superblock_.salt, position);
-  co_await device_.UpdateCopies(kRootOffsets, root);
+  co_await device_.UpdateCopies(superblock_.GetRootOffsets(), root);
 }
 
 Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, uint64_t position,
@@ -214,7 +222,13 @@ void CheckpointLog::ResumeCompaction() {
   tasks_.Spawn(Compact(full_checkpoint_position_));
 }
 
+uint64_t CheckpointLog::RequestFullCheckpoint() {
+  // The record at prepared_position_ may have been started already.
+  return min_root_position_ = prepared_position_ + 1;
+}
+
 bool CheckpointLog::NeedsFullCheckpoint() const {
+  if (CanStartRequestedCheckpoint() && prepared_position_ >= min_root_position_) return true;
   const uint64_t max_size =
       std::min(std::max(kLogBytesPerFullCheckpointByte * full_checkpoint_size_, kMaxSmallLogSize),
                superblock_.checkpoint_log_size / 8);

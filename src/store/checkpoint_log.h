@@ -13,6 +13,10 @@
 
 namespace walbd {
 
+// Writes one mirror of a log that has only `full_checkpoint`, and its root. `position` is a
+// multiple of the log's size.
+Task<Status> StartCheckpointLog(Device& device, Superblock superblock, size_t mirror,
+                                uint64_t position, BufferList full_checkpoint);
 Task<Status> FormatCheckpointLog(Device& device, Superblock superblock);
 
 // A circular log of checkpoints, kept in two mirrors so that damage to one cannot roll the store
@@ -36,6 +40,13 @@ class CheckpointLog {
   // Rewrites each damaged copy of the root and of the checkpoints that a recovery would read.
   Task<> ScrubMirrors();
 
+  // Makes one of the next checkpoints full. The root reaches the returned position when that
+  // checkpoint's compaction is durable.
+  uint64_t RequestFullCheckpoint();
+  // Whether that request waits only for further checkpoints to be written.
+  bool CanStartRequestedCheckpoint() const {
+    return full_checkpoint_position_ == root_position_ && root_position_ < min_root_position_;
+  }
   // Whether the next checkpoint must be a full checkpoint.
   bool NeedsFullCheckpoint() const;
   // Starts the record of the next checkpoint. The caller appends the ReplicaCheckpoints.
@@ -44,6 +55,9 @@ class CheckpointLog {
   Task<BufferList> FinishRecord(bool is_full, WorkPacer& pacer);
   Task<> Write(BufferList record);
 
+  uint64_t GetRootPosition() const { return root_position_; }
+  // The end of the records that FinishRecord has returned.
+  uint64_t GetPreparedPosition() const { return prepared_position_; }
   uint64_t GetDurablePosition() const { return written_position_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
 
@@ -72,6 +86,7 @@ class CheckpointLog {
   const StoreHeader& header_;
   ChecksumTable& table_;
   uint64_t root_position_ = 0;
+  uint64_t min_root_position_ = 0;         // Of the last RequestFullCheckpoint.
   uint64_t full_checkpoint_position_ = 0;  // Of the newest full checkpoint, written or prepared.
   uint64_t full_checkpoint_size_ = 0;
   uint64_t written_position_ = 0;

@@ -13,54 +13,26 @@ namespace {
 constexpr size_t kMaxPieceSize = 2048;
 constexpr uint64_t kMappingsPerWorkUnit = 4;
 
-void AppendChanges(ReplicaRecord& replica, RecordBuilder& builder) {
+ReplicaCheckpoint TakeChanges(ReplicaRecord& replica) {
   ReplicaCheckpoint& changes = replica.base.changes;
   changes.replica_id = replica.id;
   changes.flushed_seq = replica.base.flushed_seq;
   changes.flushed_epoch = replica.base.flushed_epoch;
   changes.changed_after_seq = replica.base.changed_after_seq;
-  builder.Append(changes);
-  changes = {};
-}
-
-}  // namespace
-
-Checkpointer::Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
-    : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop), reclaimer_(core) {
-  core_.device.SetNoSpaceHandler([this] { reclaimer_.DiscardDeletedReplicas(); });
-}
-
-Task<> Checkpointer::Add(RoundResult round) {
-  WorkPacer& pacer = core_.flush_pacer;
-  Checkpoint& checkpoint = round.checkpoint;
-  checkpoint.journal = core_.flushed_state;
-  const bool is_full = checkpoint.is_full = core_.checkpoints.NeedsFullCheckpoint();
-  RecordBuilder& builder =
-      core_.checkpoints.StartRecord(std::exchange(checkpoint, {.journal = core_.flushed_state}));
-  if (is_full) {
-    size_t range_budget = core_.superblock.checkpoint_log_size / 16 / GetEncodedSize(BlockRange());
-    for (const auto& replica : core_.replicas) {
-      if (replica->base.exists) co_await AppendFullReplica(*replica, builder, range_budget);
-    }
-  } else {
-    for (ReplicaRecord* replica : round.changed_replicas) {
-      AppendChanges(*replica, builder);
-      if (pacer.CountWork(1)) co_await pacer.Yield();
-    }
-  }
-  BufferList record = co_await core_.checkpoints.FinishRecord(is_full, pacer);
-  pending_.push_back({std::move(record), std::move(round)});
-  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
+  return std::exchange(changes, {});
 }
 
 // While it yields, only a release changes the base state. That empties the change record, which the
 // next piece or checkpoint records.
-Task<> Checkpointer::AppendFullReplica(ReplicaRecord& replica, RecordBuilder& builder,
-                                       size_t& range_budget) {
-  WorkPacer& pacer = core_.flush_pacer;
+// `range_budget` limits the ranges of all change records together.
+Task<> AppendFullReplica(StoreCore& core, ReplicaRecord& replica, RecordBuilder& builder,
+                         size_t& range_budget) {
+  WorkPacer& pacer = core.flush_pacer;
   ReplicaRecord::Base& base = replica.base;
   const bool is_coarsened = co_await CoarsenChangeRecord(base, range_budget, pacer);
-  if (is_coarsened) core_.loop.CountEvent("store.change_record_coarsened");
+  if (is_coarsened) core.loop.CountEvent("store.change_record_coarsened");
+  std::vector<std::vector<uint8_t>> departure_records;
+  const bool is_departing = replica.is_departing;
   base.changes = {.settings = base.settings, .spill = base.spill};
   std::optional<uint32_t> index = replica.extents.FindNextIndex(0);
   for (uint64_t block = 0; index || block < base.settings.block_count;) {
@@ -76,9 +48,51 @@ Task<> Checkpointer::AppendFullReplica(ReplicaRecord& replica, RecordBuilder& bu
     const uint64_t work = 1 + mappings.size() / kMappingsPerWorkUnit + changed.ranges.size();
     range_budget -= std::min(range_budget, changed.ranges.size());
     base.changes.changed_blocks = std::move(changed.ranges);
-    AppendChanges(replica, builder);
+    const ReplicaCheckpoint piece = TakeChanges(replica);
+    builder.Append(piece);
+    if (is_departing) departure_records.push_back(Encode(piece));
     if (pacer.CountWork(work)) co_await pacer.Yield();
   }
+  replica.departure_records = std::move(departure_records);
+}
+
+}  // namespace
+
+Task<> AppendFullReplicas(StoreCore& core, uint64_t log_size, RecordBuilder& builder) {
+  size_t range_budget = log_size / 16 / GetEncodedSize(BlockRange());
+  for (const auto& replica : core.replicas) {
+    if (replica->base.exists) co_await AppendFullReplica(core, *replica, builder, range_budget);
+  }
+}
+
+Checkpointer::Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
+    : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop), reclaimer_(core) {
+  core_.device.SetNoSpaceHandler([this] { reclaimer_.DiscardDeletedReplicas(); });
+  core_.region.SetRetryHandler([this] {
+    core_.WakeBlockedReplicas();
+    on_finished_();
+  });
+}
+
+Task<> Checkpointer::Add(RoundResult round) {
+  WorkPacer& pacer = core_.flush_pacer;
+  Checkpoint& checkpoint = round.checkpoint;
+  checkpoint.journal = core_.flushed_state;
+  const bool is_full = checkpoint.is_full = core_.checkpoints.NeedsFullCheckpoint();
+  checkpoint.shard_progress = core_.shared->ListProgress();
+  RecordBuilder& builder =
+      core_.checkpoints.StartRecord(std::exchange(checkpoint, {.journal = core_.flushed_state}));
+  if (is_full) {
+    co_await AppendFullReplicas(core_, core_.superblock.checkpoint_log_size, builder);
+  } else {
+    for (ReplicaRecord* replica : round.changed_replicas) {
+      builder.Append(TakeChanges(*replica));
+      if (pacer.CountWork(1)) co_await pacer.Yield();
+    }
+  }
+  BufferList record = co_await core_.checkpoints.FinishRecord(is_full, pacer);
+  pending_.push_back({std::move(record), std::move(round)});
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
 }
 
 Task<> Checkpointer::FinishRounds() {
@@ -115,6 +129,7 @@ Task<> Checkpointer::FinishRounds() {
 
 void Checkpointer::RunCallbacks(RoundResult& round) {
   core_.region.RemoveSpillReserves(round.removed_replica_count);
+  if (round.removed_replica_count > 0) core_.PublishReservation();
   core_.WakeBlockedReplicas();
   for (Callback<>& callback : round.callbacks) callback();
   on_finished_();  // A copy may have waited for a free extent.

@@ -21,6 +21,9 @@ struct RoundResult {
   std::vector<Callback<>> callbacks;
 };
 
+// Appends every replica to a full checkpoint for a log of `log_size`. No round may run meanwhile.
+Task<> AppendFullReplicas(StoreCore& core, uint64_t log_size, RecordBuilder& builder);
+
 // Finishes flush rounds in order, while the next round writes: syncs the block region, writes the
 // checkpoint, and only then frees journal space and extents.
 class Checkpointer {
@@ -30,7 +33,7 @@ class Checkpointer {
   // Encodes the checkpoint from the replicas' base state. No other round may run meanwhile.
   Task<> Add(RoundResult round);
   void DiscardFreeExtents() {
-    reclaimer_.DiscardFreeExtents([this] { on_finished_(); });
+    if (core_.shard_index == 0) reclaimer_.DiscardFreeExtents([this] { on_finished_(); });
   }
   size_t GetPendingCount() const { return pending_.size(); }
   // Of the last sync and checkpoint write.
@@ -43,8 +46,6 @@ class Checkpointer {
     RoundResult round;
   };
 
-  // `range_budget` limits the ranges of all change records together.
-  Task<> AppendFullReplica(ReplicaRecord& replica, RecordBuilder& builder, size_t& range_budget);
   Task<> FinishRounds();
   void RunCallbacks(RoundResult& round);
 

@@ -160,6 +160,15 @@ void DeltaPage::AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page)
       *std::find_if(kVersionIncrements.begin(), kVersionIncrements.end() - 1, invalidates_old_page);
 }
 
+void DeltaPage::ResetExtent(HomePageVersion home_page) {
+  Sector& sector = sectors_[home_page.extent % kGroupExtents / kSectorExtents];
+  const size_t slot = home_page.extent % kSectorExtents;
+  std::erase_if(sector.entries,
+                [slot](const Entry& entry) { return entry.block / kExtentBlocks == slot; });
+  sector.lost_mask &= ~(1U << slot);
+  sector.versions.home_pages[slot] = home_page.version;
+}
+
 uint8_t DeltaPage::GetHomeVersion(uint32_t extent) const {
   return sectors_[extent % kGroupExtents / kSectorExtents]
       .versions.home_pages[extent % kSectorExtents];

@@ -26,6 +26,11 @@ struct ChecksumUpdate {
   }
 };
 
+struct HomePageVersion {
+  uint32_t extent = 0;
+  uint8_t version = 0;
+};
+
 // The checksums of a group of extents that are newer than their home pages. Each sector serves four
 // of the extents, so a sector's atomic write is all that an extent depends on.
 class DeltaPage {
@@ -47,6 +52,8 @@ class DeltaPage {
   // Selects a version for the next home page of `extent` under which `old_home_page`, its content
   // on the disk, is invalid. `old_home_page` is null if it is unreadable.
   void AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page);
+  // Forgets what the page has for the extent, whose home page has all of its checksums.
+  void ResetExtent(HomePageVersion home_page);
   uint8_t GetHomeVersion(uint32_t extent) const;
   Buffer Encode() const;
 

@@ -40,7 +40,10 @@ ChecksumTable::ChecksumTable(EventLoop& loop, StoreDevice& device, const Superbl
 
 ChecksumTable::Group& ChecksumTable::GetGroup(uint32_t extent) {
   std::unique_ptr<Group>& group = groups_[extent / kGroupExtents];
-  if (!group) group = std::make_unique<Group>();
+  if (!group) {
+    group = std::make_unique<Group>();
+    RemoveUnrecoveredExtents(extent / kGroupExtents);
+  }
   return *group;
 }
 
@@ -131,15 +134,54 @@ void ChecksumTable::Remove(uint32_t extent) {
   RemoveExtents(GetGroup(extent), ExtentSet().set(extent % kGroupExtents));
 }
 
-void ChecksumTable::RemoveAllExcept(const std::vector<bool>& extents) {
-  for (const uint32_t group_index : dirty_groups_) {
-    ExtentSet removed;
-    for (size_t slot = 0; slot < kGroupExtents; ++slot) {
-      const size_t extent = group_index * kGroupExtents + slot;
-      removed[slot] = extent < extents.size() && !extents[extent];
-    }
-    if (removed.any()) RemoveExtents(*groups_[group_index], removed);
+void ChecksumTable::RemoveUnrecoveredExtents(uint32_t group_index) {
+  if (!recovered_extents_) return;
+  ExtentSet removed;
+  for (uint32_t slot = 0; slot < kGroupExtents; ++slot)
+    removed[slot] = !recovered_extents_->contains(group_index * kGroupExtents + slot);
+  if (removed.any()) RemoveExtents(*groups_[group_index], removed);
+}
+
+void ChecksumTable::RemoveAllExcept(const Roaring& extents) {
+  recovered_extents_ = extents;
+  for (uint32_t group_index = 0; group_index < groups_.size(); ++group_index) {
+    if (groups_[group_index]) RemoveUnrecoveredExtents(group_index);
   }
+}
+
+bool ChecksumTable::MayBeWritingHomePage(uint32_t extent) {
+  const Group& group = GetGroup(extent);
+  return group.is_compacting && !group.is_removed[extent % kGroupExtents];
+}
+
+Task<> ChecksumTable::WaitForHomePage(uint32_t extent) {
+  const Group& group = GetGroup(extent);
+  while (group.is_compacting) co_await delta_page_written_.Wait();
+}
+
+void ChecksumTable::StartExport(uint32_t extent) {
+  MarkDirty(extent / kGroupExtents).is_exporting[extent % kGroupExtents] = true;
+}
+
+HomePageVersion ChecksumTable::FinishExport(uint32_t extent) {
+  const Group& group = GetGroup(extent);
+  WALBD_CHECK(group.is_removed[extent % kGroupExtents]);
+  return {extent, group.home_versions[extent % kGroupExtents]};
+}
+
+void ChecksumTable::StartImport(HomePageVersion home_page) {
+  Group& group = MarkDirty(home_page.extent / kGroupExtents);
+  const size_t slot = home_page.extent % kGroupExtents;
+  WALBD_CHECK(group.is_removed[slot]);
+  group.is_importing[slot] = true;
+  group.home_versions[slot] = home_page.version;
+}
+
+void ChecksumTable::Restore(uint32_t extent) {
+  Remove(extent);  // A load of a removed extent has cached holes.
+  Group& group = GetGroup(extent);
+  group.is_removed[extent % kGroupExtents] = false;
+  group.is_fully_updated[extent % kGroupExtents] = false;
 }
 
 bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
@@ -295,14 +337,20 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   --dirty_group_count_;
   group.compacting_updates = std::exchange(group.updates, {});
   DeltaPage delta(superblock_, write.group_index, old_page, min_versions_[write.group_index]);
+  const ExtentSet imported_extents = std::exchange(group.is_importing, {});
+  for (uint32_t slot = 0; slot < kGroupExtents; ++slot) {
+    if (imported_extents[slot]) delta.ResetExtent({first_extent + slot, group.home_versions[slot]});
+  }
+  const ExtentSet exported_extents = std::exchange(group.is_exporting, {});
   // Memory repairs what a damaged sector has lost.
-  const ExtentSet extents =
-      delta.Merge(group.compacting_updates, std::exchange(group.needs_home_write, {}) |
-                                                (delta.GetLostExtents() & group.is_loaded));
+  const ExtentSet extents = delta.Merge(
+      group.compacting_updates, std::exchange(group.needs_home_write, {}) | exported_extents |
+                                    (delta.GetLostExtents() & group.is_loaded));
   if (write.version != 0) delta.SetVersion(write.version);
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    if (group.is_removed[extent - first_extent]) continue;
     if (write.version != 0) {
       const Buffer old_home_page = Buffer::Allocate(kBlockSize);
       const bool is_readable =
@@ -316,6 +364,9 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
         EncodeHomePage(superblock_, extent, *Find(extent), delta.GetHomeVersion(extent)),
         Device::Durability::kAfterSync);
     ++write.home_page_count;
+    if (!exported_extents[extent - first_extent]) continue;
+    group.home_versions[extent - first_extent] = delta.GetHomeVersion(extent);
+    Remove(extent);
   }
   write.delta_page = delta.Encode();
 }

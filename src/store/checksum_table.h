@@ -63,8 +63,23 @@ class ChecksumTable {
   void ApplyAll(std::span<const ChecksumUpdate> updates);
   // Frees the memory of an extent that is no longer allocated.
   void Remove(uint32_t extent);
-  // Likewise for each extent with an update that is not yet compacted, if it is not in `extents`.
-  void RemoveAllExcept(const std::vector<bool>& extents);
+  // Likewise for each extent that is not in `extents`. No compaction writes the home page of a
+  // removed extent, which may belong to another shard.
+  void RemoveAllExcept(const Roaring& extents);
+  // Whether a compaction may be writing the home page of `extent`, or has yet to sync it.
+  bool MayBeWritingHomePage(uint32_t extent);
+  // Resumes when that is over for `extent`, which is removed.
+  Task<> WaitForHomePage(uint32_t extent);
+
+  // For a move between shards. The next compaction writes all checksums of `extent`, which gets no
+  // further update, to its home page, and removes it.
+  void StartExport(uint32_t extent);
+  // Follows that compaction.
+  HomePageVersion FinishExport(uint32_t extent);
+  // The next compaction makes the delta page refer to `home_page`, whose extent is removed.
+  void StartImport(HomePageVersion home_page);
+  // Undoes the removal of `extent`, whose checksums are all in its durable pages.
+  void Restore(uint32_t extent);
 
   // An upper bound of what Compact would write.
   uint64_t GetCompactionSize() const {
@@ -98,6 +113,8 @@ class ChecksumTable {
     ExtentSet needs_home_write;  // Such an extent has a page, and nothing in `updates`.
     ExtentSet is_removed;        // Until its next update. Its durable checksums do not matter.
     ExtentSet is_fully_updated;
+    ExtentSet is_exporting;
+    ExtentSet is_importing;
     bool is_dirty = false;
     bool is_compacting = false;
     bool is_writing = false;  // The delta page is being written.
@@ -105,6 +122,7 @@ class ChecksumTable {
     std::vector<ChecksumUpdate> updates;
     std::vector<ChecksumUpdate> compacting_updates;
     std::array<std::unique_ptr<Page>, kGroupExtents> pages;
+    std::array<uint8_t, kGroupExtents> home_versions{};  // Of exported and imported extents.
   };
 
   struct GroupWrite {
@@ -115,6 +133,7 @@ class ChecksumTable {
   };
 
   Group& GetGroup(uint32_t extent);
+  void RemoveUnrecoveredExtents(uint32_t group_index);
   Group& MarkDirty(uint32_t group_index);
   void PrefetchTargets(std::span<const ChecksumUpdate> updates);
   static void FillPage(Group& group, const ChecksumUpdate& update);
@@ -146,7 +165,8 @@ class ChecksumTable {
   StoreDevice& device_;
   const Superblock& superblock_;
   std::vector<std::unique_ptr<Group>> groups_;
-  std::vector<uint64_t> min_versions_;  // Of the delta pages.
+  std::vector<uint64_t> min_versions_;        // Of the delta pages.
+  std::optional<Roaring> recovered_extents_;  // A new Group has the other extents removed.
   Roaring dirty_groups_;
   uint64_t dirty_group_count_ = 0;
   WorkPacer pacer_;

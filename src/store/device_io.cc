@@ -159,7 +159,7 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
                    request_ages_.FinishRequest(write->age_bucket_id);
                    if (error_) return;
                    if (flush_id) {
-                     FinishFlush(*flush_id);
+                     FinishFlush(*flush_id, status);
                    } else if (--unsynced_in_flight_count_ == 0 && is_rewriting_) {
                      completed_.NotifyAll();
                    }
@@ -197,11 +197,34 @@ Task<> StoreDevice::Discard(uint64_t offset, uint64_t size) {
   if (error_) co_await std::suspend_always();
 }
 
-uint64_t StoreDevice::StartFlush() { return flush_ids_.emplace_back(next_flush_id_++); }
+uint64_t StoreDevice::StartFlush() {
+  if (monitor_ != nullptr) monitor_->SetStartedFlushes(shard_index_, next_flush_id_ + 1);
+  return flush_ids_.emplace_back(next_flush_id_++);
+}
 
-void StoreDevice::FinishFlush(uint64_t flush_id) {
+void StoreDevice::FinishFlush(uint64_t flush_id, const Status& status) {
   flush_ids_.erase(std::ranges::find(flush_ids_, flush_id));
   completed_.NotifyAll();
+  if (monitor_ == nullptr) return;
+  if (!status && status.error().code == ErrorCode::kNoSpace) {
+    monitor_->ReportNoSpace(shard_index_);
+  } else if (!status) {
+    monitor_->Fail(status.error());
+  }
+  monitor_->SetFinishedFlushes(shard_index_, flush_ids_.empty() ? next_flush_id_ : flush_ids_[0]);
+}
+
+Task<> StoreDevice::WaitForOtherShards() {
+  Status status = co_await monitor_->WaitForOtherShards(loop_, shard_index_);
+  if (!status) Fail(std::move(status.error()));
+  const uint64_t count = monitor_->CountOtherNoSpaceReports(shard_index_);
+  if (std::exchange(other_no_space_count_, count) == count ||
+      (unsynced_writes_.IsEmpty() && unsynced_in_flight_count_ == 0)) {
+    co_return;
+  }
+  ++failed_flush_count_;
+  // The syncs may repeat for as long as the file system is full, and hold up a deletion.
+  if (on_no_space_) on_no_space_();
 }
 
 Task<> StoreDevice::Sync() {
@@ -222,8 +245,9 @@ Task<> StoreDevice::SyncAndWaitForFlushes() {
   const uint64_t bucket_id = request_ages_.StartRequest(loop_.GetTime());
   Status status = co_await SyncDevice(*device_);
   request_ages_.FinishRequest(bucket_id);
-  if (!status) Fail(std::move(status.error()));
-  FinishFlush(flush_id);
+  if (!status) Fail(status.error());
+  FinishFlush(flush_id, status);
+  if (monitor_ != nullptr) co_await WaitForOtherShards();
   for (const uint64_t end_id = next_flush_id_; !flush_ids_.empty() && flush_ids_.front() < end_id;)
     co_await completed_.Wait();
   if (error_) co_await std::suspend_always();
@@ -318,6 +342,7 @@ void StoreDevice::WriteRing(RingRegion region, uint64_t position, BufferList dat
 void StoreDevice::Fail(Error error) {
   if (error_) return;
   loop_.CountEvent("store.failed");
+  if (monitor_ != nullptr) monitor_->Fail(error);
   error_ = std::move(error);
   if (on_failure_) failure_timer_.Defer();
 }

@@ -15,6 +15,7 @@
 #include "base/task.h"
 #include "io/device.h"
 #include "io/event_loop.h"
+#include "store/flush_monitor.h"
 #include "store/operation_counter.h"
 #include "store/request_age_tracker.h"
 #include "store/superblock.h"
@@ -45,6 +46,13 @@ using UnreadableOffsets = std::vector<uint64_t>;
 class StoreDevice {
  public:
   StoreDevice(EventLoop& loop, std::unique_ptr<Device> device);
+
+  // Precedes all operations of one of several shards. Its syncs then depend on the flushes of the
+  // other shards too.
+  void ShareFlushes(FlushMonitor& monitor, uint32_t shard_index) {
+    monitor_ = &monitor;
+    shard_index_ = shard_index;
+  }
 
   // `done` receives the blocks that are still unreadable after a retry. They are filled with zeros,
   // which are not data, and which may well match a block's CRC32C.
@@ -111,7 +119,8 @@ class StoreDevice {
   void OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error);
   // Returns the id of a sync or durable write that is about to be submitted.
   uint64_t StartFlush();
-  void FinishFlush(uint64_t flush_id);
+  void FinishFlush(uint64_t flush_id, const Status& status);
+  Task<> WaitForOtherShards();
   // Syncs once, and waits for the flushes that were submitted before that completed.
   Task<> SyncAndWaitForFlushes();
   Task<> RepeatUnsyncedWrites();
@@ -130,6 +139,9 @@ class StoreDevice {
   size_t unsynced_in_flight_count_ = 0;
   absl::InlinedVector<uint64_t, 8> flush_ids_;  // Of those in flight, ascending.
   uint64_t next_flush_id_ = 0;
+  FlushMonitor* monitor_ = nullptr;  // Null if the store has one shard.
+  uint32_t shard_index_ = 0;
+  uint64_t other_no_space_count_ = 0;  // Of `monitor_`, at the end of the last sync.
   // Durable writes that failed while there were unsynced ones, and its value at the last rewrite.
   uint64_t failed_flush_count_ = 0;
   uint64_t repaired_flush_count_ = 0;

@@ -13,6 +13,7 @@ void ExtentReclaimer::DiscardDeletedReplicas() {
   const bool may_repeat = jobs_.empty();
   for (const auto* replicas : {&core_.uncheckpointed_removals, &core_.replicas}) {
     for (const auto& replica : *replicas) {
+      if (replica->is_departing || replica->has_moved) continue;
       if (replica->is_deleted && replica->deletion_position <= core_.journal.GetDurablePosition() &&
           (!std::exchange(replica->is_discarded, true) || may_repeat)) {
         Enqueue(DiscardReplica(replica));
@@ -23,16 +24,16 @@ void ExtentReclaimer::DiscardDeletedReplicas() {
 
 Task<> ExtentReclaimer::ScanFreeExtents(std::function<void()> on_freed) {
   const Superblock& superblock = core_.superblock;
-  const ExtentAllocator& allocator = core_.region.GetAllocator();
+  const ExtentPool& pool = core_.shared->extents;
   for (uint32_t extent = 0; extent < superblock.extent_count; ++extent) {
-    if (!allocator.IsFree(extent)) continue;
+    if (!pool.IsFree(extent)) continue;
     co_await Sleep(core_.loop, Duration::zero());
     const std::optional<uint64_t> offset =
         core_.device.GetRawDevice().FindAllocatedOffset(superblock.GetExtentOffset(extent));
     if (!offset || *offset >= superblock.GetExtentOffset(superblock.extent_count)) break;
     extent = static_cast<uint32_t>((*offset - superblock.GetExtentOffset(0)) / kExtentSize);
-    if (!allocator.IsFree(extent)) continue;
-    if (core_.region.GetSpareCount() == 0) break;
+    if (!pool.IsFree(extent)) continue;
+    if (pool.GetSpareCount() == 0) break;
     co_await core_.region.DiscardFreeExtent(extent);
     core_.loop.CountEvent("store.free_extent_discarded");
     core_.WakeBlockedReplicas();

@@ -22,6 +22,7 @@ constexpr uint64_t kMinRoundsPerJournal = 32;
 constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 // How long an unstable entry may hold up the flusher while the journal has space.
 constexpr Duration kSpillDelay = 300ms;
+constexpr Duration kDrainPollInterval = 1ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
 // The pending checkpoints and the next full checkpoint share half of the checkpoint log.
 constexpr uint64_t kMinRoundsPerCheckpointLog = 32;
@@ -70,6 +71,32 @@ Duration Flusher::GetBusyTime() const {
   return busy_time_ + core_.loop.GetTime() - round_start_time_.value_or(core_.loop.GetTime());
 }
 
+void Flusher::RequestRound() {
+  if (tasks_.GetTaskCount() > 0 || checkpointer_.GetPendingCount() > 0) return;
+  is_round_requested_ = true;
+  check_timer_.Defer();
+}
+
+Task<> Flusher::Drain() {
+  core_.journal.AddPendingCommits();
+  const uint64_t journal_position = drain_position_ = core_.journal.GetHead();
+  const uint64_t log_position = core_.checkpoints.GetPreparedPosition();
+  while (core_.journal.GetTail() < journal_position ||
+         core_.checkpoints.GetDurablePosition() <= log_position) {
+    if (core_.journal.PeekBatch() != nullptr || core_.journal.GetTail() >= journal_position)
+      RequestRound();
+    co_await Sleep(core_.loop, kDrainPollInterval);
+  }
+}
+
+Task<> Flusher::WriteFullCheckpoint() {
+  const uint64_t position = core_.checkpoints.RequestFullCheckpoint();
+  while (core_.checkpoints.GetRootPosition() < position) {
+    if (core_.checkpoints.CanStartRequestedCheckpoint()) RequestRound();
+    co_await Sleep(core_.loop, kDrainPollInterval);
+  }
+}
+
 bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
   if (replica.copy_requests.empty() || IsCopyBehindJournal(replica)) return false;
   const BlockCopyRequest& request = replica.copy_requests.front();
@@ -79,8 +106,11 @@ bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
 
 Flusher::Urgency Flusher::GetRequestUrgency() {
   Urgency urgency = Urgency::kNone;
+  if (core_.flushed_state.position < drain_position_ && core_.journal.PeekBatch() != nullptr)
+    return Urgency::kWholePrefix;
   if (!std::exchange(may_have_requests_, false)) return urgency;
   for (const auto& replica : core_.replicas) {
+    if (replica->is_departing) continue;
     const bool has_copies = !replica->copy_requests.empty();
     may_have_requests_ |= has_copies || !replica->flush_requests.empty() || replica->is_deleted;
     const auto is_ready = [&replica](const FlushRequest& request) {
@@ -108,7 +138,8 @@ void Flusher::StartRoundIfDue() {
   const Urgency urgency = GetRequestUrgency();
   const bool has_rewrites =
       std::exchange(is_rewrite_due_, false) && !core_.checksum_rewriter.IsEmpty();
-  bool is_due = urgency != Urgency::kNone || has_rewrites;
+  bool is_due =
+      std::exchange(is_round_requested_, false) || urgency != Urgency::kNone || has_rewrites;
   bool may_spill = urgency == Urgency::kWholePrefix;
   if (const Batch* batch = core_.journal.PeekBatch()) {
     const uint64_t journal_size = core_.superblock.journal_size;

@@ -24,6 +24,11 @@ class Flusher {
     check_timer_.Defer();
   }
 
+  // Resumes when every record so far, and the running round, are in a durable checkpoint.
+  Task<> Drain();
+  // Resumes when a full checkpoint that starts after the call, and its compaction, are durable.
+  Task<> WriteFullCheckpoint();
+
   Duration GetBusyTime() const;
 
  private:
@@ -32,12 +37,16 @@ class Flusher {
   Urgency GetRequestUrgency();
   bool CanServeCopies(const ReplicaRecord& replica) const;
   void StartRoundIfDue();
+  // Starts a round, even an empty one, if the flusher is idle.
+  void RequestRound();
   Task<> RunRound(TimePoint start_time, bool may_spill);
 
   StoreCore& core_;
   const uint32_t flusher_count_;
   bool is_started_ = false;
   bool may_have_requests_ = false;
+  bool is_round_requested_ = false;
+  uint64_t drain_position_ = 0;  // The batches below it are flushed without delay.
   std::optional<TimePoint> round_start_time_;
   std::optional<TimePoint>
       stall_start_time_;  // Since when a round has waited for the checkpointer.

@@ -7,7 +7,7 @@
 
 #include "base/task.h"
 #include "io/device.h"
-#include "store/extent_allocator.h"
+#include "store/extent_pool.h"
 #include "store/superblock.h"
 
 namespace walbd {
@@ -24,8 +24,8 @@ Task<bool> HasLaterForeignSignature(Device& device, uint32_t format_version);
 Task<Status> EraseSignaturesBeforeFormat(Device& device);
 
 // For a store that release 0.1 formatted, which erased neither end and may have an extent in the
-// trailer. Zeroes only what the store does not use. `allocator` must not change meanwhile.
+// trailer. Zeroes only what the store does not use. `pool` must not change meanwhile.
 Task<Status> EraseSignaturesInUnusedSpace(Device& device, Superblock superblock,
-                                          const ExtentAllocator& allocator);
+                                          const ExtentPool& pool);
 
 }  // namespace walbd

@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "io/concurrency.h"
 #include "store/recovery.h"
 
 namespace walbd {
@@ -44,20 +45,31 @@ class WriteDroppingDevice final : public Device {
   TaskGroup tasks_;
 };
 
+Task<> InspectShard(EventLoop& loop, Device& device, std::shared_ptr<SharedStore> shared,
+                    uint32_t shard_index) {
+  const auto core = std::make_unique<StoreCore>(
+      loop, std::make_unique<WriteDroppingDevice>(loop, device), shared, shard_index, [] {});
+  const Result<RecoveryResult> recovered = co_await RecoverStore(*core);
+  if (!recovered) shared->flushes.Fail(recovered.error());
+  co_await Sleep(loop, Duration::zero());  // `core` is not destroyed inside its own callback.
+}
+
 }  // namespace
 
 Task<Result<StoreInspection>> InspectStore(EventLoop& loop, Device& device) {
   const Result<Superblock> superblock = co_await ReadSuperblock(device);
   if (!superblock) co_return std::unexpected(superblock.error());
-  const auto core = std::make_unique<StoreCore>(
-      loop, std::make_unique<WriteDroppingDevice>(loop, device), *superblock, [] {});
-  const Result<RecoveryResult> recovered = co_await RecoverStore(*core);
-  co_await Sleep(loop, Duration::zero());  // `core` is not destroyed inside its own callback.
-  if (!recovered) co_return std::unexpected(recovered.error());
-  const JournalState& state = recovered->state;
+  const auto shared = std::make_shared<SharedStore>(*superblock, StoreOptions());
+  const IndexedTask inspect_shard = [&](size_t index) {
+    return InspectShard(loop, device, shared, static_cast<uint32_t>(index));
+  };
+  co_await RunConcurrently(loop, superblock->GetShardCount(), kMaxShardCount, inspect_shard);
+  if (Status status = shared->flushes.GetStatus(); !status)
+    co_return std::unexpected(std::move(status.error()));
+  const StoreFindings findings = shared->MergeFindings();
   co_return StoreInspection{
-      .progress = {state.boot_count, state.position + state.progress_offset},
-      .was_closed_cleanly = state.is_closed && recovered->damage == JournalDamage::kNone};
+      .progress = findings.progress,
+      .was_closed_cleanly = findings.is_closed && findings.damage == JournalDamage::kNone};
 }
 
 }  // namespace walbd

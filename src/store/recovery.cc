@@ -1,7 +1,6 @@
 #include "store/recovery.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -11,17 +10,14 @@
 #include "protocol/validation.h"
 #include "store/journal_scanner.h"
 #include "store/record_stream.h"
+#include "store/replica_loader.h"
+#include "store/replica_mover.h"
 
 namespace walbd {
 namespace {
 
 // The checksum table's state for this many extents fits the processor's cache.
 constexpr uint32_t kPartitionExtents = 512 * kGroupExtents;
-
-std::unexpected<Error> MakeInconsistencyError(std::string_view what, uint64_t replica_id) {
-  return MakeError(ErrorCode::kCorruption, "{} of replica {:016x} is inconsistent", what,
-                   replica_id);
-}
 
 class Recovery {
  public:
@@ -33,10 +29,10 @@ class Recovery {
 
  private:
   Status ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas);
-  Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes);
   void ApplyChecksumUpdates();
   Status ClaimExtents();
-  Task<Status> LoadSpill(ReplicaRecord& replica);
+  Task<Status> RecoverCheckpoints();
+  Task<Status> RecoverSpill(ReplicaRecord& replica);
   bool IsLinked(const ScannedBatch& scanned, const JournalState& state) const {
     const BatchHeader& header = scanned.descriptor.header;
     return header.previous_checksum == state.previous_checksum &&
@@ -47,15 +43,16 @@ class Recovery {
     return RoundDown(core_.flushed_state.position, kBlockSize) + core_.superblock.journal_size;
   }
   Task<bool> SalvageBatch(JournalScanner& scanner, std::optional<ScannedBatch>& scanned,
-                          RecoveryResult& result);
+                          ShardFindings& result);
   Task<bool> CorrectBatch(const JournalScanner& scanner, ScannedBatch& scanned);
   Task<bool> RestoreBatch(JournalScanner& scanner, const JournalState& state,
                           std::optional<ScannedBatch>& scanned);
   Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
   Status ApplyControl(const ControlRecord& record, Batch& batch);
-  Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
 
   StoreCore& core_;
+  SharedStore& shared_ = *core_.shared;
+  std::vector<uint64_t> witnessed_progress_;
   absl::flat_hash_map<uint64_t, ReplicaRecord*> replicas_;    // Those that are not deleted.
   std::vector<std::deque<ChecksumUpdate>> checksum_updates_;  // By partition, each in log order.
   bool has_unreadable_spill_ = false;
@@ -70,6 +67,7 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
     return MakeError(ErrorCode::kCorruption, "a checkpoint has an illegal journal position");
   }
   core_.flushed_state = checkpoint.journal;
+  witnessed_progress_ = checkpoint.shard_progress;
   if (checkpoint.is_full) {
     replicas_.clear();
     core_.replicas.clear();
@@ -81,7 +79,9 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
   ReplicaCheckpoint changes;
   for (RecordStreamReader records(encoded_replicas); !records.GetRemainingBytes().empty();) {
     if (!records.Read(changes)) return MakeInconsistencyError("the checkpoint", changes.replica_id);
-    if (Status applied = ApplyReplicaCheckpoint(changes); !applied) return applied;
+    ReplicaRecord*& replica = replicas_[changes.replica_id];
+    if (replica == nullptr) replica = &core_.AddReplica(changes.replica_id);
+    if (Status applied = ApplyReplicaCheckpoint(changes, *replica); !applied) return applied;
   }
   for (const ChecksumUpdate& update : checkpoint.checksum_updates) {
     if (update.extent >= core_.superblock.extent_count ||
@@ -100,118 +100,41 @@ void Recovery::ApplyChecksumUpdates() {
   }
 }
 
-Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
-  ReplicaRecord*& slot = replicas_[changes.replica_id];
-  if (slot == nullptr) slot = &core_.AddReplica(changes.replica_id);
-  ReplicaRecord::Base& base = slot->base;
-  base.exists = true;
-  if (changes.settings) base.settings = std::move(*changes.settings);
-  if (changes.spill) base.spill = std::move(*changes.spill);
-  base.flushed_seq = changes.flushed_seq;
-  base.flushed_epoch = changes.flushed_epoch;
-  base.changed_after_seq = changes.changed_after_seq;
-  const uint64_t block_count = base.settings.block_count;
-  const auto is_in_range = [block_count](const BlockRange& range) {
-    return range.IsWithin(block_count);
-  };
-  if (!ValidateBlockCount(block_count) || base.flushed_seq > kMaxLogCounter ||
-      base.flushed_epoch.first_seq > base.flushed_seq ||
-      (base.flushed_seq > 0 && !IsValidHistory({base.flushed_epoch})) ||
-      !std::ranges::all_of(changes.changed_blocks, is_in_range)) {
-    return MakeInconsistencyError("the checkpoint", changes.replica_id);
-  }
-  if (changes.is_change_record_cleared) base.changed_blocks = Roaring();
-  for (const BlockRange& range : changes.changed_blocks) AddRange(base.changed_blocks, range);
-  for (const auto& [logical_index, extent] : changes.mappings) {
-    // A copy may be checkpointed before the record that grew the replica.
-    if (logical_index * kExtentSize >= kMaxVolumeSize)
-      return MakeInconsistencyError("the extent map", changes.replica_id);
-    slot->extents.Erase(logical_index);
-    if (extent == kNoExtent) continue;
-    MappedExtent& mapped = slot->extents.Insert(logical_index, extent);
-    mapped.is_checkpointed = true;
-    mapped.write_count = kPreallocationWriteCount;  // Or each restart would repeat them all.
-  }
-  return {};
-}
-
+// A crash during a move may leave a replica in both shards, with the same content. The target keeps
+// it, and the source's copy loses its spill and its extents.
 Status Recovery::ClaimExtents() {
-  std::vector<bool> is_used(core_.superblock.extent_count);
+  CheckpointedExtents extents;
   uint64_t spill_extent_count = 0;
-  const auto claim = [&is_used](uint32_t extent) {
-    if (extent >= is_used.size() || is_used[extent]) return false;
-    is_used[extent] = true;
-    return true;
-  };
   for (const auto& replica : core_.replicas) {
-    const std::vector<uint32_t>& spill_extents = replica->base.spill.extents;
-    bool is_valid =
-        spill_extents.size() <= kSpillExtentCount / 2 && std::ranges::all_of(spill_extents, claim);
-    const ExtentMap& extents = replica->extents;
-    for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
-      is_valid &= claim(extents.Find(*index)->extent);
-    if (!is_valid) return MakeInconsistencyError("the extent map", replica->id);
-    spill_extent_count += spill_extents.size();
+    const uint64_t move_id = replica->base.settings.move_id;
+    const bool has_moved = move_id != 0 && (move_id & kAdoptedMoveBit) == 0 &&
+                           shared_.HasMoveId(move_id | kAdoptedMoveBit);
+    CheckpointedExtents moved_extents;
+    if (!ListExtents(*replica, has_moved ? moved_extents : extents))
+      return MakeInconsistencyError("the extent map", replica->id);
+    spill_extent_count += replica->base.spill.extents.size();
+    if (!has_moved) continue;
+    core_.loop.CountEvent("store.move_resumed");
+    DisownExtents(core_, *replica);
+    replica->base.spill = {.extents = replica->base.spill.extents};
   }
-  core_.region.RestoreAllocation(is_used, core_.replicas.size(), spill_extent_count);
+  if (!shared_.extents.Claim(extents.mapped) || !shared_.extents.Claim(extents.spill)) {
+    return MakeError(ErrorCode::kCorruption,
+                     "an extent map is inconsistent: an extent is out of range or used twice");
+  }
+  core_.region.RestoreAllocation(extents.mapped, core_.replicas.size(), spill_extent_count);
   return {};
 }
 
-Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
-  const ReplicaRecord::Base& base = replica.base;
-  replica.settings = base.settings;
-  if (base.flushed_seq > 0) replica.epochs = {base.flushed_epoch};
-  replica.freed_seq = replica.flushed_seq = replica.stable_seq = replica.commit_seq =
-      base.flushed_seq;
-  replica.journal_cursor.SetMarkedCommitSeq(base.flushed_seq);
-  const Buffer payloads = Buffer::Allocate(base.spill.extents.size() * kExtentSize);
-  uint64_t size = 0;
-  for (const LogEntry& entry : base.spill.entries) size += entry.checksums.size() * kBlockSize;
-  const std::vector<uint32_t>& hashes = base.spill.hashes;
-  if (size > payloads.size() || (!hashes.empty() && hashes.size() * kBlockSize != size))
-    co_return MakeInconsistencyError("the spill", replica.id);
-  absl::flat_hash_set<const uint8_t*> unreadable_blocks;
-  for (uint64_t offset = 0; offset < size; offset += kExtentSize) {
-    const uint64_t start =
-        core_.superblock.GetExtentOffset(base.spill.extents[offset / kExtentSize]);
-    Future<UnreadableOffsets> read;
-    core_.device.Read(start, payloads.Slice(offset, std::min(kExtentSize, size - offset)),
-                      read.MakeCallback());
-    const UnreadableOffsets unreadable_offsets = co_await read;
-    for (const uint64_t unreadable_offset : unreadable_offsets)
-      unreadable_blocks.insert(payloads.data() + offset + (unreadable_offset - start));
-  }
-  has_unreadable_spill_ |= !unreadable_blocks.empty();
-  uint64_t offset = 0;
-  for (const LogEntry& entry : base.spill.entries) {
+Task<Status> Recovery::RecoverSpill(ReplicaRecord& replica) {
+  Result<LoadedSpill> spill = co_await LoadSpill(core_, replica);
+  if (!spill) co_return std::unexpected(std::move(spill.error()));
+  has_unreadable_spill_ |= spill->is_unreadable;
+  for (StoredEntry& stored : spill->entries) {
     core_.loop.CountEvent("store.spill_recovered");
-    StoredEntry stored{.entry = entry, .is_in_journal = false};
-    stored.entry.payload = payloads.Slice(offset, entry.checksums.size() * kBlockSize);
-    if (!hashes.empty()) {
-      const auto entry_hashes =
-          std::span(hashes).subspan(offset / kBlockSize, entry.checksums.size());
-      stored.hashes.assign(entry_hashes.begin(), entry_hashes.end());
-    }
-    offset += stored.entry.payload.size();
-    for (size_t index = 0; index < entry.checksums.size(); ++index) {
-      uint8_t* block = stored.entry.payload.data() + index * kBlockSize;
-      if (unreadable_blocks.contains(block)) InvalidateBlock(block, entry.checksums[index]);
-    }
-    stored.has_damage = !VerifyPayload(stored.entry, core_.superblock.salt, stored.hashes);
-    if (Status added = AddEntry(replica, std::move(stored)); !added) co_return added;
+    if (Status added = AddLoadedEntry(core_, replica, std::move(stored)); !added) co_return added;
   }
   co_return Status();
-}
-
-Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
-  const LogEntry& entry = stored.entry;
-  if (!ValidateEntryFields(entry, replica.GetLastPosition(), replica.settings.block_count) ||
-      (entry.kind == EntryKind::kWrite &&
-       CountUnmappedExtents(replica.extents, {&entry.blocks, 1}) > core_.region.GetFreeCount())) {
-    return MakeInconsistencyError("an entry", replica.id);
-  }
-  core_.AddEntry(replica, std::move(stored));
-  return {};
 }
 
 // Returns whether the batch is whole after the correction of single bytes. Such a batch was
@@ -261,7 +184,7 @@ Task<bool> Recovery::RestoreBatch(JournalScanner& scanner, const JournalState& s
 // The position of `result.state` has no intact, linked batch. Returns true if `scanned` is to be
 // applied nevertheless. Otherwise the journal ends there, and `result.damage` is set.
 Task<bool> Recovery::SalvageBatch(JournalScanner& scanner, std::optional<ScannedBatch>& scanned,
-                                  RecoveryResult& result) {
+                                  ShardFindings& result) {
   const JournalState& state = result.state;
   const bool is_linked = scanned && IsLinked(*scanned, state);
   const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
@@ -312,7 +235,8 @@ Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
     const auto replica = replicas_.find(record.control.replica_id);
     if (replica == replicas_.end())
       return MakeInconsistencyError("an entry", record.control.replica_id);
-    if (Status added = AddEntry(*replica->second, std::move(record.stored)); !added) return added;
+    if (Status added = AddLoadedEntry(core_, *replica->second, std::move(record.stored)); !added)
+      return added;
     Journal::Touch(batch, *replica->second);
   }
   AdvanceJournalState(batch, state);
@@ -360,17 +284,28 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   return {};
 }
 
-Task<Result<RecoveryResult>> Recovery::Run() {
+// No shard allocates an extent before all have claimed theirs.
+Task<Status> Recovery::RecoverCheckpoints() {
   auto apply_checkpoint = std::bind_front(&Recovery::ApplyCheckpoint, this);
   Status status = co_await core_.checkpoints.Recover(apply_checkpoint);
   ApplyChecksumUpdates();
+  if (core_.device.HasReadErrors()) shared_.has_checkpoint_read_error = true;
+  for (const auto& replica : core_.replicas) shared_.AddMoveId(replica->base.settings.move_id);
+  if (status) status = co_await shared_.WaitForAllShards(core_.loop, core_.shard_index);
   if (status) status = ClaimExtents();
+  if (status) status = co_await shared_.WaitForAllShards(core_.loop, core_.shard_index);
+  co_return status;
+}
+
+Task<Result<RecoveryResult>> Recovery::Run() {
+  Status status = co_await RecoverCheckpoints();
   for (const auto& replica : core_.replicas) {
-    if (status) status = co_await LoadSpill(*replica);
+    if (status) status = co_await RecoverSpill(*replica);
   }
-  RecoveryResult result{
+  ShardFindings result{
       .state = core_.flushed_state,
-      .has_read_error = has_unreadable_spill_ || core_.checkpoints.IsEndUnreadable()};
+      .has_read_error = has_unreadable_spill_ || core_.checkpoints.IsEndUnreadable(),
+      .witnessed_progress = witnessed_progress_};
   JournalState& state = result.state;
   core_.journal.StartRecovery(state);
   core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
@@ -388,12 +323,20 @@ Task<Result<RecoveryResult>> Recovery::Run() {
     core_.loop.CountEvent("store.lost_checkpoint");
     status = MakeError(ErrorCode::kCorruption, "both copies of a checkpoint are damaged");
   }
-  if (status && core_.region.GetFreeCount() < core_.region.GetUnusedSpillReserve()) {
-    status = MakeError(ErrorCode::kCorruption, "the replicas exceed the block region");
-  }
   if (!status) co_return std::unexpected(std::move(status.error()));
-  for (const auto& replica : core_.replicas) replica->durable_seq = replica->GetLastSeq();
-  co_return result;
+  result.unused_spill_reserve = core_.region.GetUnusedSpillReserve();
+  for (const auto& replica : core_.replicas) {
+    replica->durable_seq = replica->GetLastSeq();
+    if (replica->has_moved)
+      result.unused_spill_reserve -= kSpillExtentCount - replica->base.spill.extents.size();
+  }
+  shared_.SetFindings(core_.shard_index, result);
+  status = co_await shared_.WaitForAllShards(core_.loop, core_.shard_index);
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  RecoveryResult recovered{.shard = std::move(result), .store = shared_.MergeFindings()};
+  if (shared_.extents.GetFreeCount() < recovered.store.unused_spill_reserve)
+    co_return MakeError(ErrorCode::kCorruption, "the replicas exceed the block region");
+  co_return recovered;
 }
 
 }  // namespace

@@ -5,13 +5,14 @@
 namespace walbd {
 
 struct RecoveryResult {
-  JournalState state;                           // At the end of the journal.
-  JournalDamage damage = JournalDamage::kNone;  // Why acknowledged batches may follow that end.
-  bool has_read_error = false;  // The result might differ if every block could be read.
+  ShardFindings shard;
+  StoreFindings store;
 };
 
-// Rebuilds the store in memory from its checkpoints and journal. It writes only what repeats
+// Rebuilds a shard in memory from its checkpoints and journal. It writes only what repeats
 // existing metadata, and zeros over foreign signatures, so a crash during recovery changes nothing.
+// It waits for the recoveries of the other shards, so the caller reports an error to them through
+// FlushMonitor::Fail.
 //
 //   The next batch has  It is known durable          A sector is unwritten  Otherwise
 //   a damaged payload   apply it, marked as damaged  end (a torn write)     end, with kLastBatch

@@ -135,6 +135,10 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   bool is_discarded = false;       // Its blocks were discarded ahead of the flusher.
   uint64_t deletion_position = 0;  // The deletion is durable when the journal is, up to here.
   Callback<> on_deleted;           // Runs when the space of its extents has been returned.
+  // It is on its way to another shard. is_deleted is set too, but no deletion is journaled.
+  bool is_departing = false;
+  bool has_moved = false;  // Another shard has it, and its checkpointed extents.
+  std::vector<std::vector<uint8_t>> departure_records;  // Of the last full checkpoint.
   bool is_in_round = false;
   bool is_blocked = false;  // It waits in StoreCore::blocked_replicas.
   JournalCursor journal_cursor;

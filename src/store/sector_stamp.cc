@@ -22,7 +22,7 @@ void StoreStamp(uint8_t* sector, uint64_t stamp) {
 // The hash is the finalizer of SplitMix64. Bit 32 is set and bit 33 is clear, so that a sector of
 // zeros or of ones never has a valid stamp.
 uint64_t SectorStamps::ComputeStamp(uint64_t sector_index, uint32_t generation) const {
-  uint64_t hash = salt_ ^ (sector_index << 32 | generation);
+  uint64_t hash = salt_ ^ ((first_sector_index_ + sector_index) << 32 | generation);
   hash = (hash ^ hash >> 30) * 0xbf58'476d'1ce4'e5b9;
   hash = (hash ^ hash >> 27) * 0x94d0'49bb'1331'11eb;
   return (hash >> 34 << 34) | uint64_t{1} << 32 | generation;

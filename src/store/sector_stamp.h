@@ -28,11 +28,14 @@ enum class StampAge : uint8_t {
 // Computes and checks the stamps of one journal. All positions are multiples of kMinSectorSize.
 //
 // A stamp is a generation, which is the boot count plus the lap, and a salted hash of the
-// generation and the sector's index in the ring. The generation of a sector rises with each write.
+// generation and the sector's index in the journal region. The generation of a sector rises with
+// each write.
 class SectorStamps {
  public:
   explicit SectorStamps(const Superblock& superblock)
-      : salt_(superblock.salt), sector_count_(superblock.journal_size / kMinSectorSize) {}
+      : salt_(superblock.salt),
+        first_sector_index_((superblock.GetJournal().offset - kHeaderRegionSize) / kMinSectorSize),
+        sector_count_(superblock.journal_size / kMinSectorSize) {}
 
   // Overwrites the last kStampSize bytes of each of `sectors`, which start at `position`.
   void StampSectors(std::span<uint8_t> sectors, uint64_t position, uint64_t boot_count) const;
@@ -47,6 +50,7 @@ class SectorStamps {
   uint64_t ComputeBlankStamp(uint64_t sector_index) const;
 
   uint64_t salt_;
+  uint64_t first_sector_index_;  // Of the ring, in the journal region.
   uint64_t sector_count_;
 };
 

@@ -20,6 +20,12 @@
 namespace walbd {
 
 inline constexpr uint64_t kMinJournalSize = 4 * kMiB;
+inline constexpr uint32_t kMaxShardCount = 8;
+
+// What the shards of one open store share. It is thread-safe.
+class SharedStore;
+// The durable state of a replica, on its way to another shard. It may pass between threads.
+struct ReplicaTransfer;
 
 struct StoreIdentity {
   uint64_t cluster_id = 0;
@@ -30,6 +36,8 @@ struct FormatOptions {
   uint64_t cluster_id = 0;
   uint64_t journal_size = 2 * kGiB;
   bool force = false;  // Overwrite a device that holds data.
+  // Enlarges the checkpoint logs of a small device so that they suffice for this many shards.
+  uint32_t min_shard_capacity = 1;
 };
 
 struct StoreOptions {
@@ -46,6 +54,10 @@ struct StoreOptions {
   // Whether recovery may give up for good what it cannot read. If not, Open fails with kUnavailable
   // and loses nothing, so it can be repeated.
   bool accepts_read_errors = false;
+  // PrepareStore splits a store that has one shard into at most this many, each with a journal of
+  // at least `min_shard_journal_size`, which is at least kMinJournalSize.
+  uint32_t max_shard_count = 1;
+  uint64_t min_shard_journal_size = 64 * kMiB;
 };
 
 // Returns kNotFound for a blank device or an interrupted format, kUnsupported for a newer format,
@@ -59,20 +71,52 @@ Task<Result<std::vector<uint8_t>>> ReadStoreProperty(Device& device, StoreProper
 // Refuses, unless forced, any device for which ReadStoreIdentity does not return kNotFound.
 Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options);
 
-// One disk: a journal and a block region shared by its replicas. It belongs to one event loop.
-// Destroying it without Close is a crash.
+// The first step of opening a store. A store that has one shard is split in place if its format
+// version, or `options.min_format_version`, is at least kFeatureFormatVersion. All replicas are
+// then in shard 0. The function fails as Store::Open does, and leaves no operation on `device` in
+// flight. The result serves one opening.
+Task<Result<std::shared_ptr<SharedStore>>> PrepareStore(EventLoop& loop, Device& device,
+                                                        StoreOptions options);
+uint32_t GetShardCount(const SharedStore& shared);
+// Adds the statistics of a further shard to `total`, which starts as those of shard 0.
+void AddShardStatistics(const StoreStatistics& shard, StoreStatistics& total);
+
+// One shard of a disk: a journal and its replicas, whose blocks are in the disk's block region. It
+// belongs to one event loop. Destroying it without Close is a crash.
+//
+// The identity, the progress, the format version and the findings of the recovery are those of the
+// whole store. Only shard 0 has the properties and raises the format version. All else concerns
+// this shard. The caller keeps replica ids unique among the shards.
 class Store {
  public:
-  // Recovers the store and increments its boot count.
+  // Recovers a store that has one shard, and increments its boot count. It never splits the store,
+  // and fails with kUnsupported if there are several shards.
   static Task<Result<std::unique_ptr<Store>>> Open(EventLoop& loop, std::unique_ptr<Device> device,
                                                    StoreOptions options);
+  // Recovers one shard, through its own handle of the device. The calls for all shards must run
+  // concurrently, on any loops, because they wait for each other. If one fails, the others fail
+  // with the same error or return a shard that the caller must destroy.
+  static Task<Result<std::unique_ptr<Store>>> OpenShard(EventLoop& loop,
+                                                        std::unique_ptr<Device> device,
+                                                        std::shared_ptr<SharedStore> shared,
+                                                        uint32_t shard_index);
+  // Runs PrepareStore, and OpenShard for every shard on `loop`.
+  static Task<Result<std::vector<std::unique_ptr<Store>>>> OpenAllShards(
+      EventLoop& loop, std::unique_ptr<Device> device, StoreOptions options);
   virtual ~Store() = default;
 
-  // A write or sync failed. The store then completes nothing more. The handler may destroy it.
+  virtual uint32_t GetShardIndex() const = 0;
+  virtual uint32_t GetShardCount() const = 0;
+  // Whether PrepareStore, with the same options, would now split the store.
+  virtual bool CanSplit() const = 0;
+
+  // A write or sync failed. The shard then completes nothing more, and the caller destroys every
+  // shard of the store. The handler may destroy this one.
   virtual void SetFailureHandler(Callback<Error> on_failure) = 0;
 
   virtual StoreIdentity GetIdentity() const = 0;
   virtual StoreProgress GetProgress() const = 0;
+  // The capacity and the reserved and allocated bytes are those of the whole store.
   virtual StoreStatistics GetStatistics() const = 0;
   // Returns an empty string unless the device has been hung or unreadable for several seconds. Such
   // a fault loses nothing and may end, so the store stays open.
@@ -92,7 +136,8 @@ class Store {
   // Whether a recovery has cut a damaged last batch off the journal, so that each replica may have
   // forgotten acknowledged mutations. It stays true, across restarts, until ClearDamagedLastBatch.
   virtual bool HasDamagedLastBatch() const = 0;
-  // Resumes when HasDamagedLastBatch is durably false.
+  // Resumes when HasDamagedLastBatch is durably false. It is called on shard 0, after the replicas
+  // of every shard are durably marked.
   virtual Task<> ClearDamagedLastBatch() = 0;
 
   // Nothing of a higher format version may be stored.
@@ -118,14 +163,33 @@ class Store {
   // In ascending order of replica id. A pointer is valid until its replica is deleted.
   virtual std::vector<ReplicaLog*> GetReplicas() = 0;
   // Reserves space for an empty replica, or fails with kNoSpace or kAlreadyExists. The replica is
-  // durable at its next WhenDurable.
+  // durable at its next WhenDurable. Each shard has its own limit of replicas.
   virtual Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
                                             ByteSpan metadata) = 0;
   // Invalidates the replica at once. `done` runs when the deletion is durable and the space of
   // its blocks has been returned, on a full file system too.
   virtual void DeleteReplica(uint64_t replica_id, Callback<> done) = 0;
 
-  // Makes every mutation durable and records a clean stop. No mutation may follow the call. A
+  // A move of a replica to another shard, which copies no block, has three steps:
+  //
+  //   1. source.DetachReplica   2. target.AdoptReplica   3. source.FinishMove
+  //
+  // The result of step 2 must not be used until step 3 has completed. If step 2 fails,
+  // source.CancelMove replaces step 3. After a crash, exactly one shard has the replica. The moved
+  // replica is in the state that a restart would give it. Moves may run concurrently.
+  // A caller that destroys one of these tasks must then only close or destroy the shards.
+  //
+  // Invalidates the replica, which has no Copier, as DeleteReplica does, and checkpoints it.
+  virtual Task<std::shared_ptr<const ReplicaTransfer>> DetachReplica(uint64_t replica_id) = 0;
+  // Fails, with no effect, if this shard is at its limit of replicas, if the block region is full,
+  // or if the replica's spill is unreadable.
+  virtual Task<Result<ReplicaLog*>> AdoptReplica(
+      std::shared_ptr<const ReplicaTransfer> transfer) = 0;
+  virtual Task<> FinishMove(uint64_t replica_id) = 0;
+  virtual ReplicaLog* CancelMove(uint64_t replica_id) = 0;
+
+  // Makes every mutation durable and records a clean stop. No mutation may follow the call, and no
+  // shard may be destroyed while another one is closing. A
   // property for which the file system has no space keeps its old value. Fails with kNoSpace if the
   // journal waits for space, which leaves the store as a crash does.
   virtual Task<Status> Close() = 0;

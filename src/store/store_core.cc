@@ -2,28 +2,15 @@
 
 #include <utility>
 
+#include "store/shard_layout.h"
+
 namespace walbd {
+namespace {
 
-StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
-                     const Superblock& stored_superblock,
-                     std::move_only_function<void()> on_durable)
-    : loop(event_loop),
-      superblock(stored_superblock),
-      dirty_table(superblock.journal_size),
-      device(loop, std::move(raw_device)),
-      region(loop, device, superblock, statistics),
-      checkpoints(loop, device, superblock, header, region.GetChecksums()),
-      journal(loop, device, superblock, header, std::move(on_durable)),
-      throttle(loop, journal, superblock.journal_size) {}
-
-ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
-  region.AddSpillReserve();
-  return *replicas.emplace_back(std::make_shared<ReplicaRecord>(replica_id, dirty_table));
-}
-
-uint64_t StoreCore::GetReservedExtentCount() const {
+uint64_t CountPromisedExtents(const StoreCore& core) {
   uint64_t extent_count = 0;
-  for (const auto& replica : replicas) {
+  for (const auto& replica : core.replicas) {
+    if (replica->has_moved) continue;
     // A suspect replica takes no more writes, and its replacement may need the space.
     extent_count += replica->settings.is_suspect
                         ? replica->extents.GetCount() + kSpillExtentCount
@@ -32,13 +19,48 @@ uint64_t StoreCore::GetReservedExtentCount() const {
   return extent_count;
 }
 
-Status StoreCore::CheckReservation(uint64_t extent_count) const {
-  const auto limit = static_cast<uint64_t>(superblock.extent_count * overcommit_ratio);
-  const uint64_t reserved_count = GetReservedExtentCount();
-  if (reserved_count + extent_count <= limit) return {};
-  return MakeError(ErrorCode::kNoSpace,
-                   "the store cannot reserve {} more bytes: {} of {} are reserved",
-                   extent_count * kExtentSize, reserved_count * kExtentSize, limit * kExtentSize);
+}  // namespace
+
+StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
+                     std::shared_ptr<SharedStore> shared_store, uint32_t index,
+                     std::move_only_function<void()> on_durable)
+    : loop(event_loop),
+      shared(std::move(shared_store)),
+      shard_index(index),
+      superblock(MakeShardView(shared->superblock, shard_index)),
+      dirty_table(superblock.journal_size),
+      device(loop, std::move(raw_device)),
+      region(loop, device, superblock, shared->extents, statistics),
+      checkpoints(loop, device, superblock, header, region.GetChecksums()),
+      journal(loop, device, superblock, header, std::move(on_durable)),
+      throttle(loop, journal, superblock.journal_size) {
+  if (superblock.GetShardCount() > 1) device.ShareFlushes(shared->flushes, shard_index);
+}
+
+ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
+  region.AddSpillReserve();
+  return *replicas.emplace_back(std::make_shared<ReplicaRecord>(replica_id, dirty_table));
+}
+
+Status StoreCore::CheckReplicaLimit() const {
+  if (replicas.size() < superblock.GetMaxReplicaCount()) return {};
+  return MakeError(ErrorCode::kNoSpace, "the {} already holds its maximum of {} replicas",
+                   superblock.shard ? "store's shard" : "store", superblock.GetMaxReplicaCount());
+}
+
+uint64_t StoreCore::PublishReservation() const {
+  return shared->extents.SetReservation(shard_index, CountPromisedExtents(*this));
+}
+
+Status StoreCore::TryReserve(uint64_t extent_count) const {
+  const auto limit =
+      static_cast<uint64_t>(superblock.extent_count * shared->options.overcommit_ratio);
+  const uint64_t total =
+      shared->extents.TryReserve(shard_index, CountPromisedExtents(*this) + extent_count, limit);
+  if (total <= limit) return {};
+  return MakeError(
+      ErrorCode::kNoSpace, "the store cannot reserve {} more bytes: {} of {} are reserved",
+      extent_count * kExtentSize, (total - extent_count) * kExtentSize, limit * kExtentSize);
 }
 
 void StoreCore::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {

@@ -13,22 +13,27 @@
 #include "store/journal.h"
 #include "store/replica_record.h"
 #include "store/retention_window.h"
+#include "store/shared_store.h"
 #include "store/store_header.h"
 #include "store/throttle.h"
 #include "store/work_pacer.h"
 
 namespace walbd {
 
-// The state that the parts of an open store share.
+// The state that the parts of an open shard share.
 struct StoreCore {
   StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
-            const Superblock& stored_superblock, std::move_only_function<void()> on_durable);
+            std::shared_ptr<SharedStore> shared_store, uint32_t index,
+            std::move_only_function<void()> on_durable);
 
   ReplicaRecord& AddReplica(uint64_t replica_id);
 
-  uint64_t GetReservedExtentCount() const;
-  // Checks that `extent_count` more extents can be promised to replicas.
-  Status CheckReservation(uint64_t extent_count) const;
+  Status CheckReplicaLimit() const;
+  // Tells the other shards what this one has promised to replicas. Returns the store's total, in
+  // extents. It follows each change of a replica's reservation.
+  uint64_t PublishReservation() const;
+  // Promises `extent_count` more extents until the next PublishReservation, if the store has them.
+  Status TryReserve(uint64_t extent_count) const;
   // The flushed entries before this journal position are freed.
   uint64_t GetRetainedPosition() const {
     return std::max(journal.GetIntactPosition(), retention.GetStartPosition());
@@ -41,7 +46,9 @@ struct StoreCore {
   void WakeBlockedReplicas();
 
   EventLoop& loop;
-  const Superblock superblock;
+  const std::shared_ptr<SharedStore> shared;
+  const uint32_t shard_index;
+  const Superblock superblock;  // This shard's view.
   StoreStatistics statistics;
   DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.
@@ -49,14 +56,13 @@ struct StoreCore {
   // Those that have left `replicas`, until the checkpoint of their removal is durable.
   std::list<std::shared_ptr<ReplicaRecord>> uncheckpointed_removals;
   StoreDevice device;
-  StoreHeader header{loop, device, superblock};
+  StoreHeader header{loop, device, shared->superblock};
   BlockRegion region;
   ChecksumRewriter checksum_rewriter;
   CheckpointLog checkpoints;
   Journal journal;
   Throttle throttle;
   RetentionWindow retention{journal.GetMaxEntryCount()};
-  double overcommit_ratio = 1;
   JournalState flushed_state;  // At the flusher's position.
   std::vector<std::shared_ptr<ReplicaRecord>> blocked_replicas;
   WorkPacer flush_pacer{loop, statistics};

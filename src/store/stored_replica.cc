@@ -56,6 +56,7 @@ class StoredCopier final : public ReplicaLog::Copier {
 
 void StoredReplica::Mutate(ControlRecord record) {
   record_.Apply(record);
+  if (record.kind == RecordKind::kSuspect) core_.PublishReservation();
   core_.journal.AddControl(&record_, std::move(record));
 }
 
@@ -65,16 +66,26 @@ void StoredReplica::SetObserver(Observer* observer) {
   WhenDurable([&record = record_] { record.ReportDamagedBlocks(); });
 }
 
-void StoredReplica::Delete(Callback<> done) {
-  Mutate({.kind = RecordKind::kDelete});
+void StoredReplica::Invalidate() {
   record_.is_deleted = true;
-  record_.deletion_position = core_.journal.GetHead();
-  record_.on_deleted = std::move(done);
   record_.observer = nullptr;
   record_.copy_requests.clear();
   record_.flush_requests.clear();
   core_.throttle.Remove(record_.throttle_account);
+}
+
+void StoredReplica::Delete(Callback<> done) {
+  Mutate({.kind = RecordKind::kDelete});
+  Invalidate();
+  record_.deletion_position = core_.journal.GetHead();
+  record_.on_deleted = std::move(done);
   flusher_.OnRequest();
+}
+
+void StoredReplica::StartDeparture() {
+  WALBD_CHECK(record_.copiers.empty());
+  Invalidate();
+  record_.is_departing = true;
 }
 
 bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
@@ -113,8 +124,10 @@ void StoredReplica::Commit(uint64_t seq) {
 
 Status StoredReplica::CheckFullReservation() const {
   if (!IsSuspect()) return {};
-  return core_.CheckReservation(CountReservedExtents(GetBlockCount()) - kSpillExtentCount -
-                                record_.extents.GetCount());
+  Status status = core_.TryReserve(CountReservedExtents(GetBlockCount()) - kSpillExtentCount -
+                                   record_.extents.GetCount());
+  core_.PublishReservation();
+  return status;
 }
 
 Status StoredReplica::ReserveBlocks(uint64_t block_count) {
@@ -122,9 +135,10 @@ Status StoredReplica::ReserveBlocks(uint64_t block_count) {
     if (Status valid = ValidateBlockCount(block_count); !valid) return valid;
     const uint64_t extent_count =
         CountReservedExtents(block_count) - CountReservedExtents(GetReservedBlockCount());
-    if (Status reserved = core_.CheckReservation(extent_count); !reserved) return reserved;
+    if (Status reserved = core_.TryReserve(extent_count); !reserved) return reserved;
   }
-  record_.next_block_count = block_count;
+  if (std::exchange(record_.next_block_count, block_count) != block_count)
+    core_.PublishReservation();
   return {};
 }
 

@@ -24,8 +24,9 @@ class StoredReplica final : public ReplicaLog {
 
   // Applies `record` to the replica and journals it.
   void Mutate(ControlRecord record);
-  // The object is destroyed next.
+  // The object is destroyed after either call.
   void Delete(Callback<> done);
+  void StartDeparture();
 
   void SetObserver(Observer* observer) override;
   uint64_t GetReplicaId() const override { return record_.id; }
@@ -93,6 +94,8 @@ class StoredReplica final : public ReplicaLog {
   }
 
  private:
+  // Drops the observer and the requests, and every callback that has not run.
+  void Invalidate();
   bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
 
   StoreCore& core_;

@@ -12,6 +12,7 @@
 #include "store/journal_format.h"
 #include "store/sealed_record.h"
 #include "store/sector_stamp.h"
+#include "store/shard_layout.h"
 
 namespace walbd {
 namespace {
@@ -29,7 +30,7 @@ bool IsLegalSize(uint64_t size, uint64_t min_size, uint64_t max_size) {
 Status ValidateGeometry(const Superblock& superblock, uint64_t device_size) {
   if (!IsLegalSize(superblock.journal_size, kMinJournalSize, kMaxJournalSize) ||
       !IsLegalSize(superblock.checkpoint_log_size, kMinCheckpointLogSize, kMaxCheckpointLogSize) ||
-      superblock.extent_count > kMaxExtentCount) {
+      superblock.extent_count > kMaxExtentCount || !HasValidShardLayout(superblock)) {
     return MakeError(ErrorCode::kCorruption, "the superblock has an illegal geometry");
   }
   const uint64_t size = superblock.GetExtentOffset(superblock.extent_count);
@@ -38,16 +39,20 @@ Status ValidateGeometry(const Superblock& superblock, uint64_t device_size) {
                    device_size, size);
 }
 
-Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
+Result<Superblock> PlanGeometry(uint64_t device_size, const FormatOptions& options) {
+  const uint64_t journal_size = options.journal_size;
   if (!IsLegalSize(journal_size, kMinJournalSize, kMaxJournalSize)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "journal size {} is not a multiple of 4 KiB between 4 MiB and 64 GiB",
                      journal_size);
   }
+  const uint64_t min_log_size =
+      std::max(kMinCheckpointLogSize,
+               std::min(options.min_shard_capacity, kMaxShardCount) * kMinShardLogSize);
   Superblock superblock{.journal_size = journal_size,
                         .checkpoint_log_size =
                             std::clamp(RoundUp(std::max(device_size / 128, journal_size / 8), kMiB),
-                                       kMinCheckpointLogSize, kMaxCheckpointLogSize)};
+                                       min_log_size, kMaxCheckpointLogSize)};
   // The last group may be partial, and still has a whole delta page.
   const uint64_t fixed_size = superblock.GetChecksumPageOffset(0) + kBlockSize + kTrailerSize;
   constexpr uint64_t kSizePerExtent = kExtentSize + kBlockSize + kBlockSize / kGroupExtents;
@@ -60,15 +65,6 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
   superblock.extent_count =
       std::min<uint64_t>((device_size - fixed_size) / kSizePerExtent, kMaxExtentCount);
   return superblock;
-}
-
-Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
-  const Buffer record = SealSuperblock(superblock);
-  for (const uint64_t offset : kSuperblockOffsets) {
-    Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
-    if (!status) co_return status;
-  }
-  co_return Status();
 }
 
 // Writing every block once means that no later journal write has to allocate space.
@@ -115,9 +111,19 @@ Task<Error> ClassifyDeviceWithoutSuperblock(Device& device) {
 }  // namespace
 
 Buffer SealSuperblock(const Superblock& superblock) {
+  WALBD_CHECK(!superblock.shard);
   Buffer record = SealRecord(kSuperblockMagic, superblock);
   SealInPlace(record, kSuperblockMagic, GetEncodedSize(superblock), superblock.format_version);
   return record;
+}
+
+Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
+  const Buffer record = SealSuperblock(superblock);
+  for (const uint64_t offset : kSuperblockOffsets) {
+    Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
+    if (!status) co_return status;
+  }
+  co_return Status();
 }
 
 Task<Result<Superblock>> ReadSuperblock(Device& device) {
@@ -176,7 +182,7 @@ Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device) {
 }
 
 Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options) {
-  Result<Superblock> superblock = PlanGeometry(device.GetSize(), options.journal_size);
+  Result<Superblock> superblock = PlanGeometry(device.GetSize(), options);
   if (!superblock) co_return std::unexpected(superblock.error());
   const Result<Superblock> existing = co_await ReadSuperblock(device);
   if (!options.force) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,10 +25,24 @@ inline constexpr uint64_t kExtentSize = kExtentBlocks * kBlockSize;
 // The extents that share a delta page.
 inline constexpr uint32_t kGroupExtents = 32;
 
+// A full checkpoint with every replica's spill at its limit still fits in a quarter of the
+// checkpoint log.
+inline constexpr uint64_t kCheckpointLogBytesPerReplica = 512 * kKiB;
+
 // A region that is addressed by a position that only grows.
 struct RingRegion {
   uint64_t offset = 0;
   uint64_t size = 0;
+};
+
+// Where one of several shards has its metadata.
+struct ShardRegions {
+  uint32_t index = 0;
+  uint64_t journal_offset = 0;
+  std::array<uint64_t, 2> root_offsets{};  // The delta pages of a further shard follow them.
+  std::array<uint64_t, 2> log_offsets{};
+  uint64_t home_pages_offset = 0;
+  uint64_t max_replica_count = 0;
 };
 
 // It fits in one sector, so a write of it is atomic.
@@ -41,6 +56,17 @@ struct Superblock {
   uint32_t extent_count = 0;
   uint32_t format_version = kFirstFormatVersion;  // Of the store. It is the envelope's version.
   std::vector<std::string> required_features;     // See protocol/required_features.h.
+  uint32_t further_shard_count = 0;               // The shards after shard 0.
+  uint64_t further_shard_log_size = 0;            // What each of them takes from each mirror.
+  // Set in a shard's view (store/shard_layout.h), which is never stored. The sizes of the journal
+  // and of the checkpoint log, and all offsets, are then those of the shard.
+  std::optional<ShardRegions> shard;
+
+  uint32_t GetShardCount() const { return further_shard_count + 1; }
+  uint32_t GetShardIndex() const { return shard ? shard->index : 0; }
+  uint64_t GetMaxReplicaCount() const {
+    return shard ? shard->max_replica_count : checkpoint_log_size / kCheckpointLogBytesPerReplica;
+  }
 
   // Stands in for the checksum of a block whose own is lost. It is secret, so no guest can choose
   // data that matches it.
@@ -50,29 +76,43 @@ struct Superblock {
   // The salt of a doubtful block's hash, which therefore fails the ordinary check.
   uint64_t GetDoubtfulSalt() const { return ~salt; }
 
-  RingRegion GetJournal() const { return {kHeaderRegionSize, journal_size}; }
+  RingRegion GetJournal() const {
+    return {shard ? shard->journal_offset : kHeaderRegionSize, journal_size};
+  }
+  std::array<uint64_t, 2> GetRootOffsets() const {
+    return shard ? shard->root_offsets : kRootOffsets;
+  }
   RingRegion GetCheckpointLog(size_t mirror) const {
-    return {kHeaderRegionSize + journal_size + mirror * checkpoint_log_size, checkpoint_log_size};
+    return {shard ? shard->log_offsets[mirror]
+                  : kHeaderRegionSize + journal_size + mirror * checkpoint_log_size,
+            checkpoint_log_size};
   }
   uint64_t GetChecksumPageOffset(uint64_t extent) const {
-    return GetCheckpointLog(2).offset + extent * kBlockSize;
+    return (shard ? shard->home_pages_offset : GetCheckpointLog(2).offset) + extent * kBlockSize;
   }
   uint64_t GetGroupCount() const { return DivideRoundingUp(extent_count, kGroupExtents); }
   uint64_t GetDeltaPageOffset(uint64_t group_index) const {
-    return GetChecksumPageOffset(extent_count + group_index);
+    if (GetShardIndex() == 0) return GetChecksumPageOffset(extent_count + group_index);
+    return GetRootOffsets()[group_index % 2] + (1 + group_index / 2) * kBlockSize;
   }
   uint64_t GetExtentOffset(uint64_t extent) const {
-    return GetDeltaPageOffset(GetGroupCount()) + extent * kExtentSize;
+    return GetChecksumPageOffset(extent_count + GetGroupCount()) + extent * kExtentSize;
   }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.is_formatted, self.cluster_id, self.store_id, self.salt, self.journal_size,
           self.checkpoint_log_size, self.extent_count);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(200, self.required_features); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(55, self.further_shard_count);
+    visit(56, self.further_shard_log_size);
+    visit(200, self.required_features);
+  }
 };
 
 Buffer SealSuperblock(const Superblock& superblock);
+// Writes both copies durably, in turn.
+Task<Status> WriteSuperblock(Device& device, Superblock superblock);
 // Fails as ReadStoreIdentity does.
 Task<Result<Superblock>> ReadSuperblock(Device& device);
 

@@ -97,8 +97,9 @@ TEST(ForeignSignaturesTest, ExtentInTheTrailerIsErasedOnlyIfItIsFree) {
     disk.WriteBytes(extents_end - kBlockSize, kSignature);
     disk.WriteBytes(extents_end, kSignature);
     const std::unique_ptr<Device> device = disk.Open(simulation.CreateProcess("node"));
-    const ExtentAllocator allocator({true, is_used});
-    ASSERT_TRUE(simulation.RunTask(EraseSignaturesInUnusedSpace(*device, superblock, allocator)));
+    ExtentPool pool(superblock.extent_count);
+    ASSERT_TRUE(pool.Claim(is_used ? Roaring({0, 1}) : Roaring({0})));
+    ASSERT_TRUE(simulation.RunTask(EraseSignaturesInUnusedSpace(*device, superblock, pool)));
     EXPECT_EQ(IsAllZero(disk.ReadBytes(extents_end - kBlockSize, kBlockSize)), !is_used);
     EXPECT_TRUE(IsAllZero(disk.ReadBytes(extents_end, kBlockSize)));
   }

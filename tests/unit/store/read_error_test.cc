@@ -320,7 +320,8 @@ TEST(CheckpointLogTest, CheckpointThatFillsTheRingNeitherReadsNorErasesTheNextBl
   harness.Kill();
   sim::Simulation& simulation = harness.simulation;
   sim::Process& process = simulation.CreateProcess("node");
-  StoreCore core(process, harness.disk.Open(process), harness.superblock, [] {});
+  StoreCore core(process, harness.disk.Open(process),
+                 std::make_shared<SharedStore>(harness.superblock, StoreOptions()), 0, [] {});
   CheckpointLog& log = core.checkpoints;
   ASSERT_TRUE(
       simulation.RunTask(log.Recover([](const Checkpoint&, ByteSpan) { return Status(); })));
