@@ -25,16 +25,17 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 
 // Odd seeds use a device that the replicas overcommit. Every third store switches to stamped
 // batches during the run.
-HarnessOptions MakeOptions(uint64_t seed) {
+HarnessOptions MakeOptions(uint64_t seed, uint32_t shard_count) {
   return {.seed = seed,
-          .device_size = seed % 2 == 0 ? 256 * kMiB : 104 * kMiB,
+          .device_size = (seed % 2 == 0 ? 256 * kMiB : 104 * kMiB) + (shard_count - 1) * 12 * kMiB,
           .store = {.flusher_count = 1U << (seed % 7), .overcommit_ratio = 2},
-          .format_version = seed % 3 == 0 ? kIntegrityFormatVersion : kFormatVersion};
+          .format_version = seed % 3 == 0 ? kIntegrityFormatVersion : kFormatVersion,
+          .shard_count = shard_count};
 }
 
 class CrashRun {
  public:
-  explicit CrashRun(uint64_t seed) : harness_(MakeOptions(seed)) {}
+  CrashRun(uint64_t seed, uint32_t shard_count) : harness_(MakeOptions(seed, shard_count)) {}
 
   void Run() {
     for (int boot = 0; boot < kBootCount && !testing::Test::HasFailure(); ++boot) {
@@ -58,18 +59,43 @@ class CrashRun {
   }
   Duration GenerateDelay(Duration limit) { return Duration(GenerateBelow(limit.count())); }
 
+  uint32_t GenerateShardIndex() {
+    return harness_.GetShardCount() == 1 ? 0 : GenerateBelow(harness_.GetShardCount());
+  }
+
+  Task<> MoveReplica(std::list<ReplicaModel>::iterator model, uint32_t shard_index) {
+    const ReplicaLog& old_log = harness_.GetReplica(model->GetReplicaId());
+    const LogPosition last_position = old_log.GetLastPosition();
+    const uint64_t commit_seq = old_log.GetCommitSeq();
+    model->Detach();
+    moving_models_.splice(moving_models_.end(), models_, model);
+    ReplicaLog* log = co_await harness_.MoveReplica(model->GetReplicaId(), shard_index);
+    EXPECT_EQ(log->GetLastPosition(), last_position);
+    EXPECT_EQ(log->GetCommitSeq(), commit_seq);
+    model->Recover(*log);
+    models_.splice(models_.end(), moving_models_, model);
+  }
+
+  void StartMove() {
+    const uint32_t shard_index = GenerateShardIndex();
+    if (harness_.GetShardOf(models_.front().GetReplicaId()).GetShardIndex() != shard_index)
+      moves_.Spawn(MoveReplica(models_.begin(), shard_index));
+  }
+
   void ChangeReplicas() {
+    if (!moving_models_.empty()) return;
     if (models_.size() >= kMaxReplicaCount) {
       const uint64_t replica_id = models_.front().GetReplicaId();
       models_.front().Detach();
       deleted_models_.splice(deleted_models_.end(), models_, models_.begin());
-      harness_.store->DeleteReplica(replica_id, [this, replica_id] {
+      harness_.GetShardOf(replica_id).DeleteReplica(replica_id, [this, replica_id] {
         deleted_models_.remove_if(
             [replica_id](const ReplicaModel& model) { return model.GetReplicaId() == replica_id; });
       });
     }
-    const Result<ReplicaLog*> log = harness_.store->CreateReplica(
-        ++last_replica_id_, 1 + GenerateBelow(ReplicaModel::kMaxBlockCount), {});
+    const Result<ReplicaLog*> log =
+        harness_.GetShard(GenerateShardIndex())
+            .CreateReplica(++last_replica_id_, 1 + GenerateBelow(ReplicaModel::kMaxBlockCount), {});
     if (log) models_.emplace_back(harness_, **log);
   }
 
@@ -81,6 +107,7 @@ class CrashRun {
       if (GenerateBelow(500) == 0) harness_.store->RaiseFormatVersion(kFormatVersion);
       if (GenerateBelow(200) == 0) harness_.disk.SetFileSystemFull(true);
       if (GenerateBelow(20) == 0) harness_.disk.SetFileSystemFull(false);
+      if (harness_.GetShardCount() > 1 && !models_.empty() && GenerateBelow(60) == 0) StartMove();
       if (!models_.empty()) {
         std::next(models_.begin(), static_cast<ptrdiff_t>(GenerateBelow(models_.size())))
             ->RunRandomOperation();
@@ -93,6 +120,8 @@ class CrashRun {
   }
 
   void Kill() {
+    moves_.CancelAll();
+    models_.splice(models_.end(), moving_models_);
     for (ReplicaModel& model : models_) model.Detach();
     harness_.Kill(GenerateBelow(3) == 0 ? sim::KillMode::kCrash : sim::KillMode::kPowerCut);
     harness_.disk.CancelFailures();
@@ -117,7 +146,8 @@ class CrashRun {
       EXPECT_TRUE(opened) << opened.error().message;
       if (opened) output = std::move(*opened);
     };
-    const uint64_t end_count = harness_.disk.GetOperationCount() + GenerateBelow(150);
+    const uint64_t end_count = harness_.disk.GetOperationCount() +
+                               GenerateBelow(150 * harness_.store_options.max_shard_count);
     tasks.Spawn(open(harness_, store));
     std::ignore = harness_.simulation.RunUntil(
         [&] { return harness_.disk.GetOperationCount() >= end_count; }, 2s);
@@ -138,7 +168,7 @@ class CrashRun {
       return harness_.FindReplica(model.GetReplicaId()) == nullptr;
     });
     models_.splice(models_.begin(), deleted_models_);
-    ASSERT_EQ(harness_.store->GetReplicas().size(), models_.size());
+    ASSERT_EQ(harness_.GetReplicas().size(), models_.size());
     for (ReplicaModel& model : models_) model.Recover(harness_.GetReplica(model.GetReplicaId()));
     if (testing::Test::HasFailure() || GenerateBelow(2) == 0) return;
     for (ReplicaModel& model : models_) model.Verify();
@@ -147,29 +177,37 @@ class CrashRun {
   StoreHarness harness_;
   std::list<ReplicaModel> models_;
   std::list<ReplicaModel> deleted_models_;  // Their deletion is not known to be durable.
+  std::list<ReplicaModel> moving_models_;
+  TaskGroup moves_;
   uint64_t last_replica_id_ = 0;
 };
 
-TEST(CrashTest, S4S8S12RecoveryYieldsADurablePrefixOfTheMutations) {
+void RunCrashSeeds(uint32_t shard_count, std::vector<const char*> expected_events) {
   spdlog::set_level(spdlog::level::critical);
   const uint64_t first_seed = GetEnvironmentNumber("WALBD_FIRST_SEED", 1);
   const uint64_t seed_count = GetEnvironmentNumber("WALBD_SEED_COUNT", 30);
   sim::EventCounts event_counts;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    CrashRun run(seed);
+    CrashRun run(seed, shard_count);
     run.Run();
-    if (HasFailure()) return;
+    if (testing::Test::HasFailure()) return;
     for (const auto& [name, count] : run.GetEventCounts()) event_counts[name] += count;
   }
   if (seed_count < 30) return;
-  for (const char* name :
-       {"store.spill", "store.spill_recovered", "store.torn_batch", "store.compaction",
-        "store.copy_dropped", "store.extent_freed", "store.failed", "store.no_space_retry",
-        "store.no_free_extent", "store.retained_entries_read", "store.throttled",
-        "store.stamping_started"}) {
-    EXPECT_GT(event_counts[name], 0U) << name;
-  }
+  expected_events.insert(
+      expected_events.end(),
+      {"store.spill", "store.spill_recovered", "store.torn_batch", "store.compaction",
+       "store.copy_dropped", "store.extent_freed", "store.failed", "store.no_space_retry",
+       "store.no_free_extent", "store.retained_entries_read", "store.throttled",
+       "store.stamping_started"});
+  for (const char* name : expected_events) EXPECT_GT(event_counts[name], 0U) << name;
+}
+
+TEST(CrashTest, S4S8S12RecoveryYieldsADurablePrefixOfTheMutations) { RunCrashSeeds(1, {}); }
+
+TEST(CrashTest, S4S8S12ShardsAndMovesKeepADurablePrefixOfTheMutations) {
+  RunCrashSeeds(3, {"store.split", "store.replica_moved", "store.move_resumed"});
 }
 
 }  // namespace

@@ -98,7 +98,7 @@ TEST(ForeignSignaturesTest, ExtentInTheTrailerIsErasedOnlyIfItIsFree) {
     disk.WriteBytes(extents_end, kSignature);
     const std::unique_ptr<Device> device = disk.Open(simulation.CreateProcess("node"));
     ExtentPool pool(superblock.extent_count);
-    ASSERT_TRUE(pool.Claim(is_used ? Roaring({0, 1}) : Roaring({0})));
+    ASSERT_TRUE(pool.Claim(Roaring::bitmapOf(2, 0, is_used ? 1 : 0)));
     ASSERT_TRUE(simulation.RunTask(EraseSignaturesInUnusedSpace(*device, superblock, pool)));
     EXPECT_EQ(IsAllZero(disk.ReadBytes(extents_end - kBlockSize, kBlockSize)), !is_used);
     EXPECT_TRUE(IsAllZero(disk.ReadBytes(extents_end, kBlockSize)));

@@ -81,18 +81,33 @@ StoreHarness::StoreHarness(const HarnessOptions& options)
       store_options(options.store),
       process(&simulation.CreateProcess("node")) {
   std::unique_ptr<Device> device = disk.Open(*process);
-  const FormatOptions format_options{.cluster_id = 1, .journal_size = options.journal_size};
+  const FormatOptions format_options{.cluster_id = 1,
+                                     .journal_size = options.journal_size * options.shard_count,
+                                     .min_shard_capacity = options.shard_count};
   WALBD_CHECK(simulation.RunTask(FormatStore(*process, *device, format_options)));
   superblock = simulation.RunTask(ReadSuperblock(*device)).value();
   device.reset();
   store_options.min_format_version = options.format_version;
+  store_options.max_shard_count = options.shard_count;
+  store_options.min_shard_journal_size = kMinJournalSize;
   Restart();
 }
 
 Task<Result<std::unique_ptr<Store>>> StoreHarness::StartOpen() {
   if (process->IsAlive()) Kill();
   process = &simulation.CreateProcess("node");
+  if (store_options.max_shard_count > 1) return OpenShards(disk.Open(*process));
   return Store::Open(*process, disk.Open(*process), store_options);
+}
+
+Task<Result<std::unique_ptr<Store>>> StoreHarness::OpenShards(std::unique_ptr<Device> device) {
+  auto opening = Store::OpenAllShards(*process, std::move(device), store_options);
+  Result<std::vector<std::unique_ptr<Store>>> shards = co_await std::move(opening);
+  if (!shards) co_return std::unexpected(shards.error());
+  further_shards = std::move(*shards);
+  std::unique_ptr<Store> first_shard = std::move(further_shards.front());
+  further_shards.erase(further_shards.begin());
+  co_return first_shard;
 }
 
 Status StoreHarness::Open() {
@@ -105,6 +120,7 @@ Status StoreHarness::Open() {
 void StoreHarness::Kill(sim::KillMode mode) {
   process->Kill(mode);
   store.reset();
+  further_shards.clear();
 }
 
 void StoreHarness::Restart() {
@@ -113,8 +129,32 @@ void StoreHarness::Restart() {
   WALBD_CHECK(opened);
 }
 
+Store& StoreHarness::GetShardOf(uint64_t replica_id) const {
+  for (uint32_t index = 0;; ++index) {
+    if (std::ranges::count(GetShard(index).GetReplicas(), replica_id, &ReplicaLog::GetReplicaId) >
+        0)
+      return GetShard(index);
+  }
+}
+
+std::vector<ReplicaLog*> StoreHarness::GetReplicas() const {
+  std::vector<ReplicaLog*> logs;
+  for (uint32_t index = 0; index < GetShardCount(); ++index)
+    std::ranges::copy(GetShard(index).GetReplicas(), std::back_inserter(logs));
+  return logs;
+}
+
+Task<ReplicaLog*> StoreHarness::MoveReplica(uint64_t replica_id, uint32_t shard_index) {
+  Store& source = GetShardOf(replica_id);
+  const std::shared_ptr<const ReplicaTransfer> transfer = co_await source.DetachReplica(replica_id);
+  const Result<ReplicaLog*> adopted = co_await GetShard(shard_index).AdoptReplica(transfer);
+  if (!adopted) co_return source.CancelMove(replica_id);
+  co_await source.FinishMove(replica_id);
+  co_return *adopted;
+}
+
 ReplicaLog* StoreHarness::FindReplica(uint64_t replica_id) const {
-  const std::vector<ReplicaLog*> logs = store->GetReplicas();
+  const std::vector<ReplicaLog*> logs = GetReplicas();
   const auto log = std::ranges::find(logs, replica_id, &ReplicaLog::GetReplicaId);
   return log == logs.end() ? nullptr : *log;
 }
@@ -125,14 +165,15 @@ ReplicaLog& StoreHarness::GetReplica(uint64_t replica_id) const {
   return *log;
 }
 
-ReplicaLog& StoreHarness::CreateReplica(uint64_t replica_id, uint64_t block_count) {
-  ReplicaLog& log = *store->CreateReplica(replica_id, block_count, {}).value();
+ReplicaLog& StoreHarness::CreateReplica(uint64_t replica_id, uint64_t block_count,
+                                        uint32_t shard_index) {
+  ReplicaLog& log = *GetShard(shard_index).CreateReplica(replica_id, block_count, {}).value();
   AppendStable(log, MakeEpochStart());
   return log;
 }
 
 void StoreHarness::DeleteReplica(uint64_t replica_id) {
-  Await([&](auto done) { store->DeleteReplica(replica_id, done); });
+  Await([&](auto done) { GetShardOf(replica_id).DeleteReplica(replica_id, done); });
 }
 
 uint64_t StoreHarness::Append(ReplicaLog& log, LogEntry entry) {
@@ -189,7 +230,8 @@ void StoreHarness::WaitUntil(const std::function<bool()>& predicate) {
 }
 
 void StoreHarness::WaitUntilDrained() {
-  WaitUntil([this] { return store->GetStatistics().journal_unflushed_bytes == 0; });
+  for (uint32_t index = 0; index < GetShardCount(); ++index)
+    WaitUntil([&] { return GetShard(index).GetStatistics().journal_unflushed_bytes == 0; });
 }
 
 uint64_t StoreHarness::FindBlock(RingRegion region, Tag tag) const {

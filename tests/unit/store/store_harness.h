@@ -42,6 +42,8 @@ struct HarnessOptions {
   StoreOptions store;
   uint32_t format_version = kFormatVersion;
   uint64_t physical_sector_size = kBlockSize;
+  // Of a store of kFeatureFormatVersion. Each shard gets `journal_size`.
+  uint32_t shard_count = 1;
 };
 
 // A formatted, open store on a simulated disk. Its methods run the simulation until their operation
@@ -56,11 +58,23 @@ class StoreHarness {
   // Cuts the power and opens the store again.
   void Restart();
 
+  uint32_t GetShardCount() const { return store->GetShardCount(); }
+  Store& GetShard(uint32_t shard_index) const {
+    return shard_index == 0 ? *store : *further_shards.at(shard_index - 1);
+  }
+  // The replica exists.
+  Store& GetShardOf(uint64_t replica_id) const;
+  // The replicas of all shards.
+  std::vector<ReplicaLog*> GetReplicas() const;
+  // Runs every step of a move, and returns the replica. It is in its old shard if the target has
+  // refused it.
+  Task<ReplicaLog*> MoveReplica(uint64_t replica_id, uint32_t shard_index);
+
   // Returns null if the store has no such replica.
   ReplicaLog* FindReplica(uint64_t replica_id) const;
   ReplicaLog& GetReplica(uint64_t replica_id) const;
   // The replica is durable, and its log has a committed epoch start at seq 1.
-  ReplicaLog& CreateReplica(uint64_t replica_id, uint64_t block_count);
+  ReplicaLog& CreateReplica(uint64_t replica_id, uint64_t block_count, uint32_t shard_index = 0);
   void DeleteReplica(uint64_t replica_id);
 
   // Appends `entry` as soon as it is admitted, and returns its seq.
@@ -89,9 +103,11 @@ class StoreHarness {
   StoreOptions store_options;
   Superblock superblock;
   sim::Process* process = nullptr;
-  std::unique_ptr<Store> store;
+  std::unique_ptr<Store> store;  // Shard 0.
+  std::vector<std::unique_ptr<Store>> further_shards;
 
  private:
+  Task<Result<std::unique_ptr<Store>>> OpenShards(std::unique_ptr<Device> device);
   // Returns the value that `start` passes to its callback.
   template <typename T = std::monostate>
   T Await(auto start) {
