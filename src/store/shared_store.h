@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -68,6 +69,11 @@ class SharedStore {
   // Returns the progress of every shard for a checkpoint, or nothing if there is one shard.
   std::vector<uint64_t> ListProgress() const;
 
+  // Returns how many block writes a round that starts now may have in flight. The shards that are
+  // in a round share StoreOptions::flusher_count. FinishRound follows.
+  uint32_t StartRound() { return std::max<uint32_t>(options.flusher_count / ++round_count_, 1); }
+  void FinishRound() { --round_count_; }
+
   const Superblock superblock;
   const StoreOptions options;
   ExtentPool extents;
@@ -83,6 +89,7 @@ class SharedStore {
   };
 
   std::array<ShardCounters, kMaxShardCount> shards_;
+  std::atomic<uint32_t> round_count_ = 0;
   mutable std::mutex mutex_;
   absl::flat_hash_set<uint64_t> move_ids_;
   std::vector<ShardFindings> findings_;

@@ -95,24 +95,6 @@ class JournalStampTest : public testing::TestWithParam<uint64_t> {
     return Outcome::kDamaged;
   }
 
-  // Returns what a power cut could leave at the start of each disk operation of `action`.
-  std::vector<sim::DiskImage> CollectCrashImages(const std::function<void()>& action) {
-    std::vector<sim::DiskImage> images;
-    harness.disk.GetOptions().get_extra_delay = [&](sim::DiskOperation, uint64_t, uint64_t) {
-      for (int count = 0; count < 4; ++count) images.push_back(harness.disk.TakeSnapshot());
-      return Duration::zero();
-    };
-    action();
-    harness.disk.GetOptions().get_extra_delay = nullptr;
-    return images;
-  }
-
-  void RestartFromImage(sim::DiskImage image) {
-    harness.Kill();
-    harness.disk.RestoreSnapshot(std::move(image));
-    harness.Restart();
-  }
-
   StoreHarness harness;
   uint64_t last_seq = 0;
 };
@@ -225,8 +207,8 @@ TEST_P(JournalStampTest, PowerCutDuringRecoveryKeepsTheVerdict) {
     WriteLastBatch(100, [is_damaged](LastBatch& batch) {
       is_damaged ? batch.Fill(0, batch.payload_index + 1) : batch.Revert(batch.payload_index + 1);
     });
-    for (sim::DiskImage& image : CollectCrashImages([this] { harness.Restart(); })) {
-      RestartFromImage(std::move(image));
+    for (sim::DiskImage& image : harness.CollectCrashImages([this] { harness.Restart(); })) {
+      harness.RestartFromImage(std::move(image));
       ASSERT_EQ(harness.store->HasDamagedLastBatch(), is_damaged);
     }
   }
@@ -237,8 +219,8 @@ TEST_P(JournalStampTest, PowerCutDuringRecoveryDoesNotHideALostHeader) {
   for (Tag tag = 1; tag <= 4; ++tag) harness.AppendStable(GetLog(), MakeWrite({0, 1}, tag));
   harness.Kill();
   harness.disk.FlipBit(GetOffset(position) + 40);
-  for (sim::DiskImage& image : CollectCrashImages([this] { harness.Restart(); })) {
-    RestartFromImage(std::move(image));
+  for (sim::DiskImage& image : harness.CollectCrashImages([this] { harness.Restart(); })) {
+    harness.RestartFromImage(std::move(image));
     ASSERT_TRUE(GetLog().IsSuspect());
     ASSERT_FALSE(harness.store->HasDamagedLastBatch());
   }
@@ -317,7 +299,7 @@ TEST_P(JournalSwitchTest, DamageIsFoundInTheFirstLap) {
 
 TEST_P(JournalSwitchTest, PowerCutAtEveryStepOfTheSwitchIsNoDamage) {
   harness.AppendStable(GetLog(), MakeWrite({1, 1}, 11));
-  std::vector<sim::DiskImage> images = CollectCrashImages([this] {
+  std::vector<sim::DiskImage> images = harness.CollectCrashImages([this] {
     harness.store->RaiseFormatVersion(kFormatVersion);
     for (int count = 0; count < 24; ++count) {
       GetLog().Commit(harness.Append(GetLog(), MakeWrite({100, 16}, 7000)));
@@ -327,7 +309,7 @@ TEST_P(JournalSwitchTest, PowerCutAtEveryStepOfTheSwitchIsNoDamage) {
   });
   ASSERT_EQ(harness.simulation.GetEventCount("store.stamping_started"), 1U);
   for (sim::DiskImage& image : images) {
-    RestartFromImage(std::move(image));
+    harness.RestartFromImage(std::move(image));
     ASSERT_FALSE(harness.store->HasDamagedLastBatch() || GetLog().IsSuspect());
     ASSERT_THAT(harness.Read(GetLog(), {1, 1}), ElementsAre(11));
   }

@@ -8,6 +8,8 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "store/sealed_record.h"
+#include "store/shard_layout.h"
 #include "store/stamped_batch.h"
 #include "tests/support/crc_collision.h"
 
@@ -88,7 +90,7 @@ StoreHarness::StoreHarness(const HarnessOptions& options)
   superblock = simulation.RunTask(ReadSuperblock(*device)).value();
   device.reset();
   store_options.min_format_version = options.format_version;
-  store_options.max_shard_count = options.shard_count;
+  store_options.max_shard_count = options.is_split ? options.shard_count : 1;
   store_options.min_shard_journal_size = kMinJournalSize;
   Restart();
 }
@@ -127,6 +129,23 @@ void StoreHarness::Restart() {
   const Status opened = Open();
   EXPECT_TRUE(opened) << opened.error().message;
   WALBD_CHECK(opened);
+}
+
+void StoreHarness::RestartFromImage(sim::DiskImage image) {
+  Kill();
+  disk.RestoreSnapshot(std::move(image));
+  Restart();
+}
+
+std::vector<sim::DiskImage> StoreHarness::CollectCrashImages(const std::function<void()>& action) {
+  std::vector<sim::DiskImage> images;
+  disk.GetOptions().get_extra_delay = [&](sim::DiskOperation, uint64_t, uint64_t) {
+    for (int count = 0; count < 4; ++count) images.push_back(disk.TakeSnapshot());
+    return Duration::zero();
+  };
+  action();
+  disk.GetOptions().get_extra_delay = nullptr;
+  return images;
 }
 
 Store& StoreHarness::GetShardOf(uint64_t replica_id) const {
@@ -244,6 +263,13 @@ uint64_t StoreHarness::FindBlock(RingRegion region, Tag tag) const {
     if (is_journal) RestoreDisplacedBytes(displaced_bytes, block);
     if (std::ranges::equal(block, expected.span())) return offset;
   }
+}
+
+Superblock StoreHarness::GetShardView(uint32_t shard_index) const {
+  const std::vector<uint8_t> bytes = disk.ReadBytes(0, kBlockSize);
+  Superblock stored;
+  WALBD_CHECK(Decode(UnsealRecord(bytes, kSuperblockMagic, kFormatVersion).value(), stored));
+  return MakeShardView(stored, shard_index);
 }
 
 RingRegion StoreHarness::GetBlockRegion() const {

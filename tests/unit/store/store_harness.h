@@ -44,6 +44,7 @@ struct HarnessOptions {
   uint64_t physical_sector_size = kBlockSize;
   // Of a store of kFeatureFormatVersion. Each shard gets `journal_size`.
   uint32_t shard_count = 1;
+  bool is_split = true;  // If not, the store only has the space for its shards.
 };
 
 // A formatted, open store on a simulated disk. Its methods run the simulation until their operation
@@ -57,6 +58,9 @@ class StoreHarness {
   void Kill(sim::KillMode mode = sim::KillMode::kPowerCut);
   // Cuts the power and opens the store again.
   void Restart();
+  void RestartFromImage(sim::DiskImage image);
+  // Returns what a power cut could leave at the start of each disk operation of `action`.
+  std::vector<sim::DiskImage> CollectCrashImages(const std::function<void()>& action);
 
   uint32_t GetShardCount() const { return store->GetShardCount(); }
   Store& GetShard(uint32_t shard_index) const {
@@ -94,6 +98,8 @@ class StoreHarness {
   // Returns the offset of the first block in `region` that has the content of `tag`, apart from
   // the stamps of the journal.
   uint64_t FindBlock(RingRegion region, Tag tag) const;
+  // Returns the geometry of a shard of the open store.
+  Superblock GetShardView(uint32_t shard_index) const;
   RingRegion GetBlockRegion() const;
   // Delays every operation of one kind that starts in `region`.
   void SetDelay(sim::DiskOperation operation, RingRegion region, Duration delay);
