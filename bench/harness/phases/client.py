@@ -3,6 +3,7 @@
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 
 from ..load_generator import LoadGenerator, start_load
@@ -43,16 +44,20 @@ def run_schedule(context: Context, load: Load, options: Sequence[str], schedule:
     sleep_until(schedule.start_time)
     with (ThreadPoolExecutor(1) as executor,
           start_load(context, load, options, has_steps=True) as generator):
+        assert generator.process.stdin
         stages = executor.submit(record_stage_times, generator, stage_times)
         for index, rate in enumerate(schedule.rates):
             sleep_until(schedule.get_step_start(index))
-            generator.start_step(rate, WARMUP_SECONDS, schedule.step_seconds)
+            with suppress(BrokenPipeError):  # The report has the error of a process that exited.
+                generator.start_step(rate, WARMUP_SECONDS, schedule.step_seconds)
+            if generator.process.poll() is not None:
+                with suppress(BrokenPipeError):  # Closing repeats the failed write.
+                    generator.process.stdin.close()
             report = generator.wait_for_step_report()
             start_time = report["start_monotonic_seconds"] + time.time() - time.monotonic()
             steps.append(report | {"rate": rate, "start_time": start_time})
         read_back_start = schedule.get_step_start(len(schedule.rates))
         sleep_until(read_back_start)
-        assert generator.process.stdin
         generator.process.stdin.close()
         stages.result()
         last_report = generator.wait_for_report()

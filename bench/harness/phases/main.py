@@ -47,7 +47,7 @@ def record_machine(arguments: argparse.Namespace) -> int:
                               WARMUP_SECONDS, None)
             try:
                 results = {"load": run_schedule(context, load, arguments.bench_options, schedule)}
-            except (BenchmarkError, BrokenPipeError) as error:
+            except BenchmarkError as error:
                 results = {"error": str(error)}
     arguments.output.write_bytes(gzip.compress(json.dumps(samples.result() | results).encode()))
     return int("error" in results)
