@@ -16,7 +16,7 @@ one by one, and ran the black-box suite on 11 workers that mostly waited.
 | One earlier release in place of two | Fixtures stand in for the executables of 0.1 and 0.2 ([rolling-upgrade-floor.md](rolling-upgrade-floor.md)). | Yes |
 | The sanitizer builds, linters and fuzzers at nice 19 beside the black-box suite | They use the cores that its tests leave idle. | Yes |
 | 17 black-box workers in place of 11 | A test uses about half of a core. | Yes. 28 were not tried, because the background builds need the other cores. |
-| The sanitizer tests beside the black-box suite too | Not tried: their simulator runs use every core, and would decide the timing of fault tests. | No |
+| The sanitizer tests in simulated time beside the black-box suite too, at nice 19 | They use every core, as the builds beside that suite do already, and no load can change their results. | Yes |
 
 The simulator ran 250 seeds per core, so a large machine ran seeds that a small one never did. It now runs 4,000 everywhere. That is
 half of what 32 cores ran, and about eight minutes of two cores. The fuzzers have a fixed seed in the suite for the same reason.

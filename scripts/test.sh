@@ -41,9 +41,12 @@ run_cluster_tests() {
   fi
 }
 
+# These tests run in simulated time, so the machine's load cannot change their results.
+simulated_labels='^(controller|node|protocol|replica|sim_scenario|sim_unit|store|writer)_test$'
+
 run_sanitizer_tests() {
   local exit_code=0
-  run_ctest sanitize || exit_code=1
+  run_ctest sanitize --label-exclude "$simulated_labels" || exit_code=1
   run_black_box_tests $(($(get_job_count 3 4096) + 1)) --walbd=build-sanitize/walbd -m sanitize &&
     return "$exit_code"
 }
@@ -81,7 +84,9 @@ run_stage() {
   case $1 in
     quick) run_quick_tests ;;
     unit) run_ctest release ;;
-    sanitize) run_sanitizer_tests ;;
+    sanitize-simulated) run_ctest sanitize --label-regex "$simulated_labels" ;;
+    sanitize-real) run_sanitizer_tests ;;
+    sanitize) run_stage sanitize-simulated && run_stage sanitize-real ;;
     threads) run_thread_tests ;;
     cluster) build_executables && run_cluster_tests ;;
     known-issues) build_executables && run_known_issue_tests ;;
@@ -111,18 +116,18 @@ run_background_work() {
   renice --priority 19 "$BASHPID"
   build_preset sanitize || true
   build_thread_tests || true
-  run_stages lint fuzz
+  run_stages lint fuzz sanitize-simulated
 }
 
-# The stages on real processes mostly wait, so the other builds, the linters and the fuzzers run
-# beside them.
+# The stages on real processes mostly wait, so the other builds, the linters, the fuzzers and the
+# simulated tests with sanitizers run beside them.
 run_all_stages() {
   run_stages unit
   run_background_work >"$log_directory/background" 2>&1 &
   run_stages cluster known-issues
   wait $!
   cat "$log_directory/background"
-  run_stages sanitize threads
+  run_stages sanitize-real threads
 }
 
 as_root=()
