@@ -20,6 +20,10 @@ void SampleSpace(const StoreStatistics& statistics, const MetricLabels& store, M
                    statistics.reserved_bytes);
   metrics.AddGauge({"walbd_store_allocated_bytes", "Space in allocated extents"}, store,
                    statistics.allocated_bytes);
+}
+
+void SampleJournal(const StoreStatistics& statistics, const MetricLabels& store,
+                   MetricSet& metrics) {
   metrics.AddGauge({"walbd_store_journal_size_bytes", "Size of the journal"}, store,
                    statistics.journal_size_bytes);
   constexpr MetricName kOccupancy{"walbd_store_journal_used_bytes", "Journal occupancy by cause"};
@@ -77,17 +81,22 @@ void SampleReplicas(std::vector<ReplicaStatus> replicas, const MetricLabels& sto
   }
 }
 
-void SampleStore(const StoreHost& host, MetricSet& metrics) {
-  const MetricLabels store = {{"store", host.GetRecord().store.address}};
+// The series of a store are the sums of those of its shards.
+void SampleShard(const ShardServer& shard, const MetricLabels& store, MetricSet& metrics) {
+  const StoreActivity activity = shard.GetReplicas().GetActivity();
+  SampleJournal(activity.statistics, store, metrics);
+  SampleTraffic(activity, store, metrics);
+  SampleReplicas(shard.GetReplicas().GetReplicaStatuses(), store, metrics);
+}
+
+void SampleStore(const StoreHost& host, const MetricLabels& store, MetricSet& metrics) {
   const StoreServer* server = host.GetServer();
   metrics.AddGauge({"walbd_store_up", "1 if the store serves requests"}, store, server != nullptr);
   if (server == nullptr) return;
-  const StoreActivity activity = server->GetActivity();
   metrics.AddGauge({"walbd_store_reservable_bytes", "The capacity times the overcommit ratio"},
                    store, host.GetRecord().reservable_bytes);
-  SampleSpace(activity.statistics, store, metrics);
-  SampleTraffic(activity, store, metrics);
-  SampleReplicas(server->GetReplicaStatuses(), store, metrics);
+  SampleSpace(server->GetFirstShard().GetReplicas().GetActivity().statistics, store, metrics);
+  SampleShard(server->GetFirstShard(), store, metrics);
 }
 
 }  // namespace
@@ -95,11 +104,17 @@ void SampleStore(const StoreHost& host, MetricSet& metrics) {
 void AddNodeMetrics(LoopSampler& sampler, const Node& node) {
   for (size_t index = 0; const Node::HostedStore& store : node.GetStores()) {
     const std::string name = fmt::format("store{}", index++);
-    sampler.AddLoop(store.loops->GetStoreLoop(), name,
-                    [&host = *store.host](MetricSet& metrics) { SampleStore(host, metrics); });
-    sampler.AddLoop(store.loops->GetDeviceLoop(), name + "-device", [](MetricSet&) {});
-    for (size_t network_index = 0; UringLoop * loop : store.loops->ListNetworkLoops()) {
-      sampler.AddLoop(*loop, fmt::format("{}-network{}", name, network_index++), [](MetricSet&) {});
+    const MetricLabels labels = {{"store", store.address}};
+    sampler.AddLoop(*store.loops.front(), name, [&host = *store.host, labels](MetricSet& metrics) {
+      SampleStore(host, labels, metrics);
+    });
+    for (size_t shard_index = 1; const ShardHost& shard : store.host->GetShardHosts()) {
+      const size_t loop_index = shard_index++ % store.loops.size();
+      sampler.AddLoop(*store.loops[loop_index], fmt::format("{}-shard{}", name, loop_index),
+                      [&shard, labels](MetricSet& metrics) {
+                        if (const ShardServer* server = shard.GetServer())
+                          SampleShard(*server, labels, metrics);
+                      });
     }
   }
 }

@@ -1,9 +1,12 @@
 #include "node/node.h"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "io/file_device.h"
 #include "io/host_identity.h"
+#include "io/thread.h"
 #include "io/tls/revocation.h"
 #include "io/volatile_cache_device.h"
 
@@ -27,7 +30,7 @@ Task<Status> Node::Start() {
       loop_, metadata_, options_.name, options_.rack, stores_.size(),
       [this](size_t index, StoreCommand command) {
         const HostedStore& store = stores_[index];
-        store.loops->GetStoreLoop().Post([&host = *store.host, command] { host.Execute(command); });
+        store.loops.front()->Post([&host = *store.host, command] { host.Execute(command); });
       });
   const Status started = co_await coordinator_->WaitUntilStarted();
   if (started) tasks_.Spawn(StopLoopWhenSuperseded());
@@ -45,12 +48,20 @@ Task<Status> Node::Stop() {
   co_return co_await coordinator_->Stop();
 }
 
+size_t Node::CountThreadsPerStore() const {
+  return std::clamp<size_t>(DivideRoundingUp(CountUsableCores(), stores_.size()), 1,
+                            kMaxShardCount);
+}
+
 Status Node::StartStore(size_t index) {
   HostedStore& store = stores_[index];
-  Result<std::unique_ptr<StoreLoops>> loops = StoreLoops::Create();
-  if (!loops) return std::unexpected(loops.error());
-  store.loops = std::move(*loops);
-  UringLoop& store_loop = store.loops->GetStoreLoop();
+  store.address = options_.stores[index].advertised_address;
+  while (store.loops.size() < CountThreadsPerStore()) {
+    Result<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
+    if (!loop) return std::unexpected(loop.error());
+    store.loops.push_back(std::move(*loop));
+  }
+  UringLoop& store_loop = *store.loops.front();
   Result<std::unique_ptr<KeyValueStore>> metadata = CreateEtcdClient(store_loop, etcd_);
   if (!metadata) return std::unexpected(metadata.error());
 
@@ -67,14 +78,13 @@ Status Node::StartStore(size_t index) {
   options.get_file_identity = [path = options.disk.path] { return ReadFileIdentity(path); };
   options.open_device = [this, index, &store_loop]() -> Result<std::unique_ptr<Device>> {
     const NodeStoreOptions& disk = options_.stores[index];
-    Result<DeviceFile> file = OpenDeviceFile(disk.path, disk.create_size);
-    if (!file) return std::unexpected(file.error());
     Result<std::unique_ptr<Device>> device =
-        stores_[index].loops->GetDeviceRelay().CreateDevice(std::move(*file));
+        OpenFileDevice(store_loop, disk.path, disk.create_size);
     if (!device || !options_.volatile_cache) return device;
     return MakeVolatileCacheDevice(store_loop, std::move(*device));
   };
-  options.stream_relay = &store.loops->GetStreamRelay();
+  for (const auto& loop : store.loops | std::views::drop(1))
+    options.further_loops.push_back(loop.get());
   options.enforce_revocations = tls::RevokeCertificates;
   options.on_report = [this, index](const StoreReport& report) {
     loop_.Post([this, index, report] {
@@ -84,13 +94,13 @@ Status Node::StartStore(size_t index) {
   store.metadata = std::move(*metadata);
   store.host = std::make_unique<StoreHost>(store_loop, *store.metadata, std::move(options));
 
-  Result<std::unique_ptr<LoopPool>> threads =
-      LoopPool::Start(fmt::format("store{}-io", index), store.loops->ListLoops());
-  if (!threads) return std::unexpected(threads.error());
-  store.threads = std::move(*threads);
-  const std::string& path = options_.stores[index].path;
-  store.watchdogs.emplace_back(loop_, store_loop, "store " + path);
-  store.watchdogs.emplace_back(loop_, store.loops->GetDeviceLoop(), "the device of store " + path);
+  for (const auto& loop : store.loops) {
+    Result<std::unique_ptr<LoopRunner>> thread =
+        LoopRunner::Start(fmt::format("store{}-shard{}", index, store.threads.size()), *loop);
+    if (!thread) return std::unexpected(thread.error());
+    store.threads.push_back(std::move(*thread));
+    store.watchdogs.emplace_back(loop_, *loop, "store " + options_.stores[index].path);
+  }
   return {};
 }
 

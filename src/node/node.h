@@ -7,12 +7,11 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "io/loop_pool.h"
+#include "io/loop_runner.h"
 #include "io/uring_loop.h"
 #include "metadata/etcd_client.h"
 #include "node/node_coordinator.h"
 #include "node/node_options.h"
-#include "node/store_loops.h"
 #include "node/thread_watchdog.h"
 
 namespace walbd {
@@ -22,11 +21,12 @@ namespace walbd {
 class Node {
  public:
   struct HostedStore {
-    std::unique_ptr<StoreLoops> loops;
-    // While `threads` exists, these two are used only on the store's loop.
+    std::string address;                            // The advertised one.
+    std::vector<std::unique_ptr<UringLoop>> loops;  // Of the shards, each with a thread.
+    // While `threads` exist, these two are used only on the first loop.
     std::unique_ptr<KeyValueStore> metadata;
     std::unique_ptr<StoreHost> host;
-    std::unique_ptr<LoopPool> threads;
+    std::vector<std::unique_ptr<LoopRunner>> threads;
     std::list<ThreadWatchdog> watchdogs;
   };
 
@@ -43,6 +43,8 @@ class Node {
   const std::vector<HostedStore>& GetStores() const { return stores_; }
 
  private:
+  // Divides the cores among the stores. A thread without a shard sleeps.
+  size_t CountThreadsPerStore() const;
   Status StartStore(size_t index);
   Task<> StopLoopWhenSuperseded();
 

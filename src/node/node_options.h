@@ -25,7 +25,8 @@ struct NodeOptions {
   std::string name;
   std::string rack;
   std::vector<NodeStoreOptions> stores;
-  StoreOptions store;  // `published_progress` is fetched from etcd.
+  StoreOptions store{.max_shard_count =
+                         kMaxShardCount};  // `published_progress` is fetched from etcd.
   ReplicaOptions replica;
   bool volatile_cache = false;
   // Its content changes when the hypervisor restores or clones this machine. It may be missing.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/backoff.h"
@@ -10,8 +11,8 @@
 #include "metadata/catalog.h"
 #include "metadata/node_agent.h"
 #include "node/damaged_store.h"
+#include "node/split_schedule.h"
 #include "node/store_admission.h"
-#include "replica/replica_metadata.h"
 
 namespace walbd {
 namespace {
@@ -53,11 +54,22 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
       options_(std::move(options)),
       peers_(loop, options_.cluster_id),
       reopen_backoff_(kReopenBackoff),
+      shards_(loop, options_.further_loops,
+              [this](Error error) {
+                store_failure_ = std::move(error);
+                failure_timer_.Defer();
+              }),
       report_timer_(loop, [this] { options_.on_report(StoreReport(report_)); }),
       progress_timer_(loop, [this] { SampleProgress(); }),
       failure_timer_(loop, [this] { OnStoreFailure(); }) {
   report_.record.store.address = options_.disk.advertised_address;
   tasks_.Spawn(Identify());
+}
+
+// The server uses the witness, which uses the store.
+StoreHost::~StoreHost() {
+  tasks_.CancelAll();
+  shards_.StopServer();
 }
 
 void StoreHost::Execute(StoreCommand command) {
@@ -123,10 +135,6 @@ Task<> StoreHost::OpenOrRebuild(Task<Status> first_attempt) {
   report_.record.reservable_bytes =
       static_cast<uint64_t>(capacity_bytes * options_.store.overcommit_ratio);
   report_.record.boot_count = store_->GetProgress().boot_count;
-  store_->SetFailureHandler([this](Error error) {
-    store_failure_ = std::move(error);
-    failure_timer_.Defer();
-  });
   co_await WaitForConversion();
   co_await HandleDamagedLastBatch();
   co_await RecordHolderOnDisk();
@@ -194,6 +202,7 @@ Task<Status> StoreHost::ReopenAfterBackoff() {
 }
 
 Task<Status> StoreHost::OpenDevice(bool forces_format) {
+  co_await shards_.WaitUntilDropped();
   Result<std::unique_ptr<Device>> device = options_.open_device();
   was_path_opened_ = device.has_value();
   if (!device) co_return std::unexpected(device.error());
@@ -243,12 +252,10 @@ Task<Status> StoreHost::OpenStore() {
     device_.reset();
     co_return status;
   }
-  Task<Result<std::unique_ptr<Store>>> opening =
-      Store::Open(loop_, std::move(device_), options_.store);
-  Result<std::unique_ptr<Store>> store = co_await std::move(opening);
-  if (!store) co_return std::unexpected(store.error());
-  store_ = std::move(*store);
-  co_return Status();
+  Task<Status> opening = shards_.Open(std::move(device_), options_.store);
+  status = co_await std::move(opening);
+  store_ = shards_.GetFirstShard();
+  co_return status;
 }
 
 // Store::Open has raised the store's format version, unless its file system is full.
@@ -268,7 +275,7 @@ Task<> StoreHost::HandleDamagedLastBatch() {
       "the last journal batch of store {} is damaged, and may have been acknowledged. Each of its "
       "replicas counts toward a quorum only after both other replicas have answered",
       options_.disk.path);
-  co_await MarkReplicasUnverified(*store_);
+  co_await shards_.MarkAllReplicasUnverified();
   co_await store_->ClearDamagedLastBatch();
 }
 
@@ -285,8 +292,7 @@ Task<> StoreHost::RecordHolderOnDisk() {
   if (holder.machine_generation == 0) holder.machine_generation = recorded.machine_generation;
   if (holder.restore_label.empty()) holder.restore_label = recorded.restore_label;
   if (holder == recorded) co_return;
-  uint64_t replica_id_sum = 0;
-  for (const ReplicaLog* log : store_->GetReplicas()) replica_id_sum += log->GetReplicaId();
+  const uint64_t replica_id_sum = co_await shards_.SumReplicaIds();
   // The old record is the evidence, so it stays until the marks are durable.
   if (MayBeCopy(recorded, holder, claim, replica_id_sum, options_.node_addresses)) {
     loop_.CountEvent("node.store_unverified");
@@ -294,7 +300,7 @@ Task<> StoreHost::RecordHolderOnDisk() {
         "store {} was restored, or last ran on another node, address, file or device. Each of its "
         "replicas counts toward a quorum only after both other replicas have answered",
         options_.disk.path);
-    co_await MarkReplicasUnverified(*store_);
+    co_await shards_.MarkAllReplicasUnverified();
   }
   Future<> durable;
   store_->SetProperty(StoreProperty::kHolder, Encode(holder), durable.MakeCallback());
@@ -311,9 +317,13 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
   if (is_blank || is_expendable) {
     is_new_store_ = true;
     spdlog::info("formatting store {}", options_.disk.path);
-    const FormatOptions format = {.cluster_id = options_.cluster_id,
-                                  .journal_size = options_.disk.journal_size,
-                                  .force = is_expendable};
+    const FormatOptions format = {
+        .cluster_id = options_.cluster_id,
+        .journal_size = options_.disk.journal_size,
+        .force = is_expendable,
+        .min_shard_capacity = static_cast<uint32_t>(
+            std::clamp<uint64_t>(options_.disk.journal_size / options_.store.min_shard_journal_size,
+                                 1, options_.store.max_shard_count))};
     co_return co_await FormatStore(loop_, device, format);
   }
   if (identity && identity->cluster_id == options_.cluster_id) co_return identity;
@@ -325,28 +335,47 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
                       cause);
 }
 
-Task<> StoreHost::Serve() {
+Task<Status> StoreHost::StartServer() {
   options_.replica.merge_certificates = [this](std::string_view list_text) {
     if (revocations_) revocations_->MergeCertificates(list_text);
   };
-  const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;
-  while (true) {
-    Result<std::unique_ptr<StoreServer>> server = StoreServer::Start(
-        loop_, *store_, options_.disk.listen_address, options_.replica, options_.stream_relay);
-    if (server) {
-      server_ = std::move(*server);
-      break;
-    }
-    if (loop_.GetTime() >= deadline) {
-      SetFailure(StorePhase::kConflict, server.error());
-      co_return;
-    }
+  Status status = co_await shards_.StartServer(options_.replica);
+  if (!status) co_return status;
+  for (const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;;) {
+    status = shards_.GetServer()->Listen(options_.disk.listen_address);
+    if (status || loop_.GetTime() >= deadline) co_return status;
     co_await Sleep(loop_, kReleasePollInterval);
   }
-  spdlog::info("store {:016x} on {} serves {} replicas at {}", report_.record.store.store_id,
-               options_.disk.path, store_->GetReplicas().size(), options_.disk.listen_address);
+}
+
+Task<> StoreHost::Serve() {
+  const Status started = co_await StartServer();
+  if (!started) {
+    shards_.StopServer();
+    SetFailure(StorePhase::kConflict, started.error());
+    co_return;
+  }
+  const ShardRouter* router = shards_.GetServer()->GetRouter();
+  spdlog::info("store {:016x} on {} serves {} replicas at {}, in {} shards",
+               report_.record.store.store_id, options_.disk.path,
+               router != nullptr ? router->ListReplicaIds().size() : store_->GetReplicas().size(),
+               options_.disk.listen_address, store_->GetShardCount());
   SetPhase(StorePhase::kServing);
   co_await FollowFormatVersion();
+  if (store_->CanSplit()) co_await ReopenWithShards();
+}
+
+Task<> StoreHost::ReopenWithShards() {
+  co_await WaitUntilStoreMayRestart(peers_, metadata_, report_.record.store.store_id);
+  loop_.CountEvent("node.store_reopened_for_split");
+  spdlog::info("store {:016x} restarts to get its shards", report_.record.store.store_id);
+  SetPhase(StorePhase::kIdentifying);
+  // After a failure the store is as after a crash, from which the opening recovers.
+  std::ignore = co_await CloseStore();
+  co_await Sleep(loop_, Duration::zero());  // The store must not be destroyed in its own callback.
+  shards_.Drop();
+  store_ = nullptr;
+  co_await OpenOrRebuild(ReopenStore(/*forces_format=*/false));
 }
 
 Task<> StoreHost::FollowFormatVersion() {
@@ -357,27 +386,32 @@ Task<> StoreHost::FollowFormatVersion() {
   }
 }
 
-Task<> StoreHost::Close() {
-  device_.reset();
-  server_.reset();
+Task<Status> StoreHost::CloseStore() {
+  shards_.StopServer();
   revocations_.reset();
   witness_.reset();
-  if (store_) {
-    const Status closed = co_await store_->Close();
-    SampleProgress();
-    progress_timer_.Stop();
-    if (!closed) SetFailure(StorePhase::kStopped, closed.error());
-  }
-  SetPhase(StorePhase::kStopped);
+  progress_timer_.Stop();
+  const Status closed = co_await shards_.Close();
+  store_ = shards_.GetFirstShard();
+  if (store_ != nullptr) SampleProgress();
+  progress_timer_.Stop();
+  co_return closed;
+}
+
+Task<> StoreHost::Close() {
+  device_.reset();
+  const Status closed = co_await CloseStore();
+  closed ? SetPhase(StorePhase::kStopped) : SetFailure(StorePhase::kStopped, closed.error());
 }
 
 void StoreHost::DropStore() {
   tasks_.CancelAll();
   progress_timer_.Stop();
-  server_.reset();
+  shards_.StopServer();
   revocations_.reset();
   witness_.reset();
-  store_.reset();
+  shards_.Drop();
+  store_ = nullptr;
 }
 
 void StoreHost::OnStoreFailure() {

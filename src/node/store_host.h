@@ -20,9 +20,9 @@
 #include "metadata/records.h"
 #include "node/node_options.h"
 #include "node/revocation_agent.h"
+#include "node/store_shards.h"
 #include "node/store_witness.h"
 #include "protocol/store_client.h"
-#include "replica/store_server.h"
 #include "store/store.h"
 
 namespace walbd {
@@ -66,7 +66,9 @@ struct StoreHostOptions {
   std::move_only_function<std::string()> get_device_id = [] { return ""; };
   uint64_t machine_generation = 0;  // See DiskHolder.
   std::move_only_function<FileIdentity()> get_file_identity = [] { return FileIdentity(); };
-  StreamRelay* stream_relay = nullptr;            // Optional. See StoreServer.
+  // The loops of the shards after the first. The host is created and destroyed while no thread runs
+  // them. See StoreShards.
+  std::vector<EventLoop*> further_loops;
   RevocationAgent::Enforcer enforce_revocations;  // Optional.
   // Called from the event loop after each change. It may call Execute.
   std::move_only_function<void(const StoreReport&)> on_report;
@@ -78,6 +80,9 @@ struct StoreHostOptions {
 class StoreHost {
  public:
   StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions options);
+  StoreHost(const StoreHost&) = delete;
+  StoreHost& operator=(const StoreHost&) = delete;
+  ~StoreHost();
 
   // kOpen applies in phase kIdentified only, and kServe in kOpened. kYield drops the store as a
   // crash would, because it is no longer the holder. kStop closes the store and reports kStopped.
@@ -85,7 +90,10 @@ class StoreHost {
 
   const StoreRecord& GetRecord() const { return report_.record; }
   // Null unless the store is serving.
-  const StoreServer* GetServer() const { return server_.get(); }
+  StoreServer* GetServer() const {
+    return report_.phase == StorePhase::kServing ? shards_.GetServer() : nullptr;
+  }
+  const std::deque<ShardHost>& GetShardHosts() const { return shards_.GetShardHosts(); }
 
  private:
   Task<> Identify();
@@ -102,8 +110,11 @@ class StoreHost {
   Task<> HandleDamagedLastBatch();
   Task<> RecordHolderOnDisk();
   Task<> Serve();
+  Task<Status> StartServer();
   Task<> FollowFormatVersion();
   Task<> WaitForConversion();
+  Task<> ReopenWithShards();
+  Task<Status> CloseStore();
   Task<> Close();
   void DropStore();
   void OnStoreFailure();
@@ -123,10 +134,10 @@ class StoreHost {
   bool is_stopping_ = false;
   std::optional<Error> store_failure_;
   std::unique_ptr<Device> device_;  // From its identification until the store takes it.
-  std::unique_ptr<Store> store_;
+  StoreShards shards_;
+  Store* store_ = nullptr;  // Shard 0, while the store is open.
   std::optional<StoreWitness> witness_;
   std::optional<RevocationAgent> revocations_;
-  std::unique_ptr<StoreServer> server_;
   Timer report_timer_;
   Timer progress_timer_;
   Timer failure_timer_;

@@ -49,7 +49,7 @@ consteval RoleSet GetSenderRoles() {
     static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
                         AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
                         ReadBlocksReply, HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply,
-                        StoreActivity, ProgressReceipt, GetWitnessReply>,
+                        StoreActivity, ProgressReceipt, GetWitnessReply, ShardRedirect>,
                   "list the message with the roles that may send it, or here if only stores do");
     return {};
   }

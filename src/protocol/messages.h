@@ -7,6 +7,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/catalog_messages.h"
 #include "protocol/format_version.h"
+#include "protocol/shard_routing.h"
 #include "protocol/writer_messages.h"
 
 namespace walbd {
@@ -21,10 +22,12 @@ struct Hello {
   uint32_t wire_version = kWireVersion;
   uint64_t cluster_id = 0;
   uint64_t store_id = 0;
+  uint8_t shard_index = 0;  // Of the shard that serves the connection. See ShardRedirect.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.wire_version, self.cluster_id, self.store_id);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(65, self.shard_index); }
 };
 
 struct Heartbeat {
@@ -42,6 +45,6 @@ using Message =
                  FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
                  StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest,
                  GetWitnessRequest, GetWitnessReply, SaveTombstoneRequest, ReadDoubtfulBlockRequest,
-                 ReadDoubtfulBlockReply, AcceptDoubtfulBlockRequest>;
+                 ReadDoubtfulBlockReply, AcceptDoubtfulBlockRequest, ShardRedirect>;
 
 }  // namespace walbd

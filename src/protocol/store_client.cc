@@ -11,6 +11,16 @@ namespace walbd {
 namespace {
 
 constexpr Duration kMaxQueueTime = 120s;
+constexpr size_t kMaxRememberedShardCount = 65536;
+
+std::optional<uint64_t> GetBoundReplicaId(const Message& message) {
+  return std::visit(
+      []<typename T>(const T& request) -> std::optional<uint64_t> {
+        if constexpr (ShardBoundRequest<T>) return request.replica_id;
+        return std::nullopt;
+      },
+      message);
+}
 
 std::unique_ptr<Stream> ConnectToStore(EventLoop& loop, const std::string& address) {
   std::unique_ptr<Stream> stream = loop.Connect(address);
@@ -20,20 +30,25 @@ std::unique_ptr<Stream> ConnectToStore(EventLoop& loop, const std::string& addre
 
 }  // namespace
 
-// One connection to one store. It removes itself from the client when it fails or is unused.
+// One connection to one shard of a store. It removes itself from the client when it fails or is
+// unused.
 class StoreLink : private Channel::Handler {
  public:
-  StoreLink(StoreClient& client, StoreAddress store)
+  StoreLink(StoreClient& client, StoreAddress store, uint8_t shard_index)
       : client_(client),
         store_(std::move(store)),
+        shard_index_(shard_index),
         channel_(client.loop_, ConnectToStore(client.loop_, store_.address), *this),
         unused_timer_(client.loop_, [this] {
           if (exchanges_.empty()) RemoveFromClient();
         }) {
-    channel_.Send(kFormatVersion,
-                  Hello{.cluster_id = client.cluster_id_, .store_id = store_.store_id});
+    channel_.Send(kFormatVersion, Hello{.cluster_id = client.cluster_id_,
+                                        .store_id = store_.store_id,
+                                        .shard_index = shard_index});
   }
 
+  StoreClient& GetClient() const { return client_; }
+  const StoreAddress& GetStore() const { return store_; }
   Channel& GetChannel() { return channel_; }
   TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
   void SetAcknowledgementTime(TimePoint time) { acknowledgement_time_ = time; }
@@ -49,12 +64,17 @@ class StoreLink : private Channel::Handler {
   static constexpr Duration kUnusedTimeout = 10s;
 
   std::unique_ptr<StoreLink> RemoveFromClient() {
-    return std::move(client_.links_.extract(store_).mapped());
+    return std::move(client_.links_.extract({store_, shard_index_}).mapped());
   }
 
   void OnMessage(uint64_t tag, Message& message) override {
     if (const auto exchange = exchanges_.find(tag); exchange != exchanges_.end()) {
-      exchange->second->handler_.OnMessage(message);
+      const auto* redirect = std::get_if<ShardRedirect>(&message);
+      if (redirect != nullptr && exchange->second->bound_request_) {
+        exchange->second->FollowRedirect(redirect->shard_index);
+      } else {
+        exchange->second->handler_.OnMessage(message);
+      }
     } else if (auto* reply = std::get_if<ErrorReply>(&message); reply != nullptr && tag == 0) {
       channel_.Fail(std::move(reply->error));
     }
@@ -81,6 +101,7 @@ class StoreLink : private Channel::Handler {
 
   StoreClient& client_;
   StoreAddress store_;
+  uint8_t shard_index_;
   Channel channel_;
   absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
   TimePoint acknowledgement_time_;
@@ -116,16 +137,29 @@ void StoreClient::OpenConnection(const StoreAddress& store) {
   const Exchange exchange(*this, store, waiter);  // Its end starts the link's unused timer.
 }
 
-StoreLink& StoreClient::GetLink(const StoreAddress& store) {
-  std::unique_ptr<StoreLink>& link = links_[store];
-  if (!link) link = std::make_unique<StoreLink>(*this, store);
+StoreLink& StoreClient::GetLink(const LinkKey& key) {
+  std::unique_ptr<StoreLink>& link = links_[key];
+  if (!link) link = std::make_unique<StoreLink>(*this, key.first, key.second);
   return *link;
+}
+
+StoreLink& StoreClient::SelectLink(const StoreAddress& store, std::optional<uint64_t> replica_id) {
+  const auto shard = replica_id ? shard_indexes_.find(*replica_id) : shard_indexes_.end();
+  if (shard != shard_indexes_.end()) return GetLink({store, shard->second});
+  const LinkKey first_key(store, 0);
+  const auto link = links_.lower_bound(first_key);
+  return link != links_.end() && link->first.first == store ? *link->second : GetLink(first_key);
+}
+
+void StoreClient::RememberShard(uint64_t replica_id, uint8_t shard_index) {
+  if (shard_indexes_.size() >= kMaxRememberedShardCount) shard_indexes_.clear();
+  shard_indexes_[replica_id] = shard_index;
 }
 
 Task<Result<Message>> StoreClient::CallUntyped(StoreAddress store, Message request,
                                                Duration timeout, TimeoutStart timeout_start) {
   ReplyWaiter waiter;
-  Exchange exchange(*this, store, waiter);
+  Exchange exchange(*this, store, waiter, GetBoundReplicaId(request));
   const TimePoint max_start_time = loop_.GetTime() + kMaxQueueTime;
   Timer timer(loop_, [&] {
     if (timeout_start == TimeoutStart::kLastTransfer && exchange.channel_ != nullptr) {
@@ -141,16 +175,30 @@ Task<Result<Message>> StoreClient::CallUntyped(StoreAddress store, Message reque
   co_return co_await waiter.result;
 }
 
-Exchange::Exchange(StoreClient& client, const StoreAddress& store, Handler& handler)
+Exchange::Exchange(StoreClient& client, const StoreAddress& store, Handler& handler,
+                   std::optional<uint64_t> replica_id)
     : handler_(handler),
       tag_(client.next_tag_++),
-      link_(&client.GetLink(store)),
+      link_(&client.SelectLink(store, replica_id)),
       channel_(&link_->GetChannel()) {
   link_->AddExchange(*this);
 }
 
 Exchange::~Exchange() {
   if (link_ != nullptr) link_->RemoveExchange(*this);
+}
+
+void Exchange::FollowRedirect(uint8_t shard_index) {
+  StoreClient& client = link_->GetClient();
+  client.RememberShard(GetBoundReplicaId(*bound_request_).value_or(0), shard_index);
+  // The redirect may answer an earlier attach request than one that has made a claim.
+  if (std::holds_alternative<AttachRequest>(*bound_request_)) channel_->Send(tag_, DetachRequest());
+  link_->RemoveExchange(*this);
+  tag_ = client.next_tag_++;  // Drops the other replies to the earlier tag.
+  link_ = &client.GetLink({link_->GetStore(), shard_index});
+  channel_ = &link_->GetChannel();
+  link_->AddExchange(*this);
+  channel_->Send(tag_, *bound_request_);
 }
 
 void Exchange::RecordAcknowledgement(TimePoint now) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/task.h"
@@ -16,8 +18,9 @@ namespace walbd {
 
 class StoreLink;
 
-// The client side of one thread's connections to stores: one connection per store, shared by all
-// exchanges with it, opened on first use and closed when unused. It outlives its exchanges.
+// The client side of one thread's connections to stores. A connection is shared by all exchanges
+// with its store, opened on first use and closed when unused. A store gets a further one for each
+// shard to which it redirects an exchange. The client outlives its exchanges.
 class StoreClient {
  public:
   enum class TimeoutStart : uint8_t {
@@ -55,18 +58,26 @@ class StoreClient {
   friend class Exchange;
   friend class StoreLink;
 
+  using LinkKey = std::pair<StoreAddress, uint8_t>;  // With the index of a shard.
+
   Task<Result<Message>> CallUntyped(StoreAddress store, Message request, Duration timeout,
                                     TimeoutStart timeout_start);
-  StoreLink& GetLink(const StoreAddress& store);
+  StoreLink& GetLink(const LinkKey& key);
+  // Prefers the shard to which `replica_id` was last redirected, and then any open connection.
+  StoreLink& SelectLink(const StoreAddress& store, std::optional<uint64_t> replica_id);
+  void RememberShard(uint64_t replica_id, uint8_t shard_index);
 
   EventLoop& loop_;
   uint64_t cluster_id_;
   uint64_t next_tag_ = 1;
   WitnessStorage* witness_storage_ = nullptr;
-  absl::btree_map<StoreAddress, std::unique_ptr<StoreLink>> links_;
+  absl::btree_map<LinkKey, std::unique_ptr<StoreLink>> links_;
+  absl::flat_hash_map<uint64_t, uint8_t> shard_indexes_;  // A cache, by replica id.
 };
 
-// An ordered, two-way sequence of messages with one store, within one connection.
+// An ordered, two-way sequence of messages with one store, within one connection. If the store
+// answers a ShardBoundRequest with a ShardRedirect, the exchange continues on a connection of that
+// shard, with the last such request. Its user sends nothing else before that request is answered.
 class Exchange {
  public:
   // Callbacks run from the event loop, and may destroy the exchange.
@@ -78,13 +89,20 @@ class Exchange {
     virtual void OnBroken(const Error& error) = 0;
   };
 
-  Exchange(StoreClient& client, const StoreAddress& store, Handler& handler);
+  // `replica_id` is that of the first request, and may save a redirect.
+  Exchange(StoreClient& client, const StoreAddress& store, Handler& handler,
+           std::optional<uint64_t> replica_id = std::nullopt);
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange();
 
-  void Send(const auto& message) {
+  template <typename T>
+  void Send(const T& message) {
+    if constexpr (ShardBoundRequest<T>) bound_request_ = std::make_unique<Message>(message);
     if (channel_ != nullptr) channel_->Send(tag_, message);
+  }
+  void Send(const Message& message) {
+    std::visit([this](const auto& typed) { Send(typed); }, message);
   }
 
   // The connection keeps the time at which the store last acknowledged an entry in any exchange.
@@ -95,10 +113,13 @@ class Exchange {
   friend class StoreClient;
   friend class StoreLink;
 
+  void FollowRedirect(uint8_t shard_index);
+
   Handler& handler_;
   uint64_t tag_;
   StoreLink* link_;  // Null once broken.
   Channel* channel_;
+  std::unique_ptr<Message> bound_request_;  // The last ShardBoundRequest, or null.
 };
 
 }  // namespace walbd

@@ -31,9 +31,9 @@ LayoutSignature SignGatewayNames(const std::vector<std::string>& gateway_names,
 
 }  // namespace
 
-bool MayUseReplica(const PeerIdentity& peer, const ReplicaCore& core) {
+bool MayUseReplica(const PeerIdentity& peer, const ReplicaMetadata& metadata) {
   return !peer.is_confined ||
-         IsGatewayGranted(core.metadata.layout.settings, core.metadata.ownership, peer.name);
+         IsGatewayGranted(metadata.layout.settings, metadata.ownership, peer.name);
 }
 
 Status ValidateAttachSender(const PeerIdentity& peer, const AttachRequest& request) {

@@ -11,7 +11,10 @@
 namespace walbd {
 
 // False for a confined gateway that the replica's layout does not grant the volume.
-bool MayUseReplica(const PeerIdentity& peer, const ReplicaCore& core);
+bool MayUseReplica(const PeerIdentity& peer, const ReplicaMetadata& metadata);
+inline bool MayUseReplica(const PeerIdentity& peer, const ReplicaCore& core) {
+  return MayUseReplica(peer, core.metadata);
+}
 
 // Fails for a request that no gateway of this release sends under the certificate `peer`.
 Status ValidateAttachSender(const PeerIdentity& peer, const AttachRequest& request);

@@ -15,7 +15,7 @@
 
 namespace walbd {
 
-// The connections of confined gateways to one store. It bounds the memory and the journal space
+// The connections of confined gateways to one shard. It bounds the memory and the journal space
 // that each gateway can take from the store's other volumes. A gateway that follows the protocol
 // stays below every bound, so an error closes the connection.
 class ConfinedLinks {

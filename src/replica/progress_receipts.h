@@ -6,11 +6,11 @@
 namespace walbd {
 
 // Signs and verifies receipts. A store accepts a confined gateway's report of a rollback only with
-// a receipt that the store has signed. The object is created when the store starts to serve.
+// a receipt that the store has signed.
 class ProgressReceipts {
  public:
   explicit ProgressReceipts(StoreContext& context)
-      : context_(context), initial_progress_(context.GetStore().GetProgress()) {}
+      : context_(context), initial_progress_(context.GetInitialProgress()) {}
 
   // Returns a receipt for the store's present progress.
   ProgressReceipt CreateReceipt() const;

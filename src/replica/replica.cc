@@ -226,6 +226,17 @@ void Replica::OnWriterDisconnected() {
   ReleaseClaim();
 }
 
+bool Replica::IsMovable() const {
+  return follower_ && follower_->IsCurrent() && core_.CanServeData() && !core_.is_resetting &&
+         !core_.metadata.resync && repairer_.CountDamagedBlocks() == 0 &&
+         unconfirmed_grace_ <= Duration::zero() &&
+         durable_generation_ == core_.metadata.layout.generation;
+}
+
+void Replica::PrepareMove() {
+  if (claim_) claim_->writer.SendError({ErrorCode::kUnavailable, "the replica changes its shard"});
+}
+
 std::string Replica::GetDisconnectedOwnerName() const {
   return disconnected_session_id_ == GetLastSessionId() ? disconnected_owner_name_ : "";
 }

@@ -63,6 +63,14 @@ class Replica : private ReplicaLog::Observer {
   // Returns the owner name of the last client session if it has lost its connection, or else "".
   std::string GetDisconnectedOwnerName() const;
 
+  // Whether it streams from a writer and has no background work, so that a move to another shard,
+  // which restarts it, costs only that writer's next attach.
+  bool IsMovable() const;
+  // Tells the writer to attach again. The replica is destroyed next.
+  void PrepareMove();
+  // The replica that moved here was movable, so a writer has confirmed its log.
+  void OnMoved() { unconfirmed_grace_ = {}; }
+
   // Journals the request's layout if it is newer.
   Status SetLayout(const SetLayoutRequest& request);
   // See SetLayoutRequest::next_size_bytes. `generation` is that of the request's layout.

@@ -30,13 +30,20 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
-    : context_(loop, store, options),
+ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options,
+                       const StoreRun& run)
+    : context_(loop, store, options, run),
       scrubber_(loop, store, replicas_, options),
       monitor_(context_, replicas_),
       merge_certificates_(options.merge_certificates),
       witness_(options.witness) {
-  CheckForPause();
+  StartPauseChecks();
+}
+
+void ReplicaSet::StartPauseChecks() {
+  if (pause_check_timer_.IsPending()) return;
+  pause_check_time_ = context_.GetLoop().GetTime();
+  pause_check_timer_.Start(kPauseCheckInterval);
 }
 
 // The writers' silence timeout ends their claims during a pause of this process.
@@ -47,7 +54,7 @@ void ReplicaSet::CheckForPause() {
       replica->ReserveForLastSession(kReservationTimeout);
     }
   }
-  pause_check_timer_.Start(kPauseCheckInterval);
+  if (!replicas_.empty()) pause_check_timer_.Start(kPauseCheckInterval);
 }
 
 Status ReplicaSet::Load() {
@@ -166,6 +173,7 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
                          : FindAccessRefusal(peer, request, replica->GetCore());
   if (refusal) return client.Send(Rejection{.request_id = request.request_id, .reason = *refusal});
   if (!AdmitFromGateway(request, replica->GetCore(), client)) return;
+  StartPauseChecks();
   if (peer.IsNamedGateway()) {
     const ReplicaStatus status = replica->GetStatus();
     if (IsSessionOfAnotherGateway(peer, request, status)) {
@@ -198,7 +206,41 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
       "replica {:016x} lacks writes that it acknowledged: the disk is an old copy, and "
       "every replica on it will be replaced",
       request.replica_id);
-  for (const auto& [id, other] : replicas_) other->MarkSuspect();
+  MarkAllSuspect();
+  if (on_rollback_) on_rollback_();
+}
+
+void ReplicaSet::MarkAllSuspect() {
+  for (const auto& [id, replica] : replicas_) replica->MarkSuspect();
+}
+
+std::optional<ReleasedReplica> ReplicaSet::ReleaseReplica(uint64_t replica_id) {
+  Replica* replica = FindReplica(replica_id);
+  if (replica == nullptr || !replica->IsMovable()) return std::nullopt;
+  const ReplicaCore& core = replica->GetCore();
+  ReleasedReplica released{core.log.GetReplicaId(), core.metadata, replica->GetStatus()};
+  replica->PrepareMove();
+  replicas_.erase(replica_id);
+  scrubber_.OnReplicaDeleted(replica_id);
+  return released;
+}
+
+void ReplicaSet::ResumeReplica(ReplicaLog& log, const ReleasedReplica& released, bool is_suspect) {
+  ReplicaMetadata metadata;
+  WALBD_CHECK(Decode(log.GetMetadata(), metadata));
+  auto replica = std::make_unique<Replica>(context_, log, std::move(metadata));
+  replica->OnMoved();
+  replica->ReserveForLastSession(kReservationTimeout);
+  if (is_suspect) replica->MarkSuspect();
+  replicas_[released.status.replica_id] = std::move(replica);
+  StartPauseChecks();
+}
+
+absl::btree_map<uint64_t, uint64_t> ReplicaSet::ListVolumeIds() const {
+  absl::btree_map<uint64_t, uint64_t> volume_ids;
+  for (const auto& [id, replica] : replicas_)
+    volume_ids.emplace(id, replica->GetCore().metadata.layout.volume_id);
+  return volume_ids;
 }
 
 void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {
@@ -286,8 +328,10 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   reply.device_fault = context_.GetStore().DescribeDeviceFault();
   reply.is_device_write_only = context_.GetStore().IsDeviceWriteOnly();
   reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
-  reply.certificate_digest =
-      ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
+  if (context_.GetStore().GetShardIndex() == 0) {
+    reply.certificate_digest =
+        ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
+  }
   if (witness_ != nullptr && !client.link->peer.is_confined) {
     reply.witnessed_volume_ids = witness_->GetRecord().history.volume_ids;
   }

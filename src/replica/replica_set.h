@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "replica/activity_monitor.h"
@@ -16,15 +18,36 @@
 
 namespace walbd {
 
-// The replicas of one store. It creates and deletes them, and routes requests to them.
+// A replica on its way to another shard.
+struct ReleasedReplica {
+  uint64_t log_id = 0;
+  ReplicaMetadata metadata;
+  ReplicaStatus status;  // The last one.
+};
+
+// The replicas of one shard. It creates and deletes them, and routes requests to them.
 class ReplicaSet {
  public:
-  ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options);
+  ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options, const StoreRun& run);
 
-  // Starts the replicas that the store holds.
+  // Starts the replicas that the shard holds.
   Status Load();
   void OnRequest(Message& message, const ReplyAddress& client);
 
+  // `on_rollback` runs when a writer has shown that the whole store is an old copy.
+  void SetRollbackHandler(Callback<> on_rollback) { on_rollback_ = std::move(on_rollback); }
+  void MarkAllSuspect();
+
+  // Stops serving a replica, and leaves its log in the store. Returns nothing unless the replica
+  // exists and is movable.
+  std::optional<ReleasedReplica> ReleaseReplica(uint64_t replica_id);
+  // Serves a replica that this or another shard has released.
+  void ResumeReplica(ReplicaLog& log, const ReleasedReplica& released, bool is_suspect);
+
+  bool HasReplica(uint64_t replica_id) const { return replicas_.contains(replica_id); }
+  const ReplicaMap& GetReplicaMap() const { return replicas_; }
+  // Returns the volume of each replica, by replica id.
+  absl::btree_map<uint64_t, uint64_t> ListVolumeIds() const;
   IngressMeter& GetIngressMeter() { return context_.GetIngressMeter(); }
   ConfinedLinks& GetConfinedLinks() { return confined_links_; }
   StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
@@ -48,6 +71,8 @@ class ReplicaSet {
   // Applies the rules for gateways to a writer's request. Returns false to drop `request`.
   bool AdmitFromGateway(const auto& request, const ReplicaCore& core, const ReplyAddress& client);
   void HandleRollback(Replica& replica, const AttachRequest& request, const PeerIdentity& reporter);
+  // Starts the periodic check, unless it runs already. It ends when the shard has no replica.
+  void StartPauseChecks();
   void CheckForPause();
   Replica* FindReplica(uint64_t replica_id);
   // Sends an error to `client` if the replica does not exist, or is not granted to it.
@@ -60,6 +85,7 @@ class ReplicaSet {
   ActivityMonitor monitor_;
   const std::function<void(std::string_view list_text)> merge_certificates_;
   WitnessService* const witness_;
+  Callback<> on_rollback_;
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};

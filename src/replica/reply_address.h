@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "protocol/channel.h"
@@ -13,7 +14,7 @@ namespace walbd {
 class Replica;
 struct ClientLink;
 
-// The connections of one confined gateway to one store.
+// The connections of one confined gateway to one shard.
 struct GatewayLinks {
   size_t CountUnreadBytes() const;
 
@@ -28,6 +29,9 @@ struct ClientLink {
   PeerIdentity peer;
   uint32_t format_version = 0;  // The highest that the client supports. 0 before its hello.
   std::shared_ptr<GatewayLinks> gateway_links;  // Null unless the peer is confined.
+  size_t forwarded_request_count = 0;           // Passed to the ShardRouter, and not yet answered.
+  // Replaces `channel` in the link of one request that another loop has forwarded, until its reply.
+  Callback<Message> on_forwarded_reply;
 };
 
 inline size_t GatewayLinks::CountUnreadBytes() const {
@@ -57,17 +61,21 @@ class ReadCharge {
 // One exchange of one client. Messages to a closed connection are dropped.
 struct ReplyAddress {
   void Send(const auto& message) const {
-    if (link->channel != nullptr) link->channel->Send(tag, message);
+    if (link->channel != nullptr) {
+      link->channel->Send(tag, message);
+    } else if (link->on_forwarded_reply) [[unlikely]] {
+      std::exchange(link->on_forwarded_reply, nullptr)(message);
+    }
   }
   void SendError(Error error) const { Send(ErrorReply{std::move(error)}); }
   // Closes the connection of a client that broke the protocol.
   void Fail(Error error) const {
-    if (link->channel != nullptr) link->channel->Fail(std::move(error));
+    link->channel != nullptr ? link->channel->Fail(std::move(error)) : SendError(std::move(error));
   }
   // The client is not reading its replies, so it gets no more data for now. That keeps a confined
   // gateway below ConfinedLinks::kMaxUnreadBytes, however many volumes and connections it has.
   bool IsCongested() const {
-    if (link->channel == nullptr) return true;
+    if (link->channel == nullptr) return !link->on_forwarded_reply;
     const GatewayLinks* gateway = link->gateway_links.get();
     return (gateway != nullptr ? gateway->CountUnreadBytes() + gateway->reading_bytes
                                : link->channel->GetQueuedBytes()) > 256 * kMiB;

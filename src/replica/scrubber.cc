@@ -25,7 +25,8 @@ Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
       interval_(std::max<Duration>(options.scrub_interval, 100ms)),
       limiter_(loop, options.scrub_bytes_per_second, kScrubBatchBlocks * kBlockSize),
       next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
-  if (!Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
+  if (store.GetShardIndex() != 0 ||
+      !Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
     start_position_ = {.replica_id = loop.GenerateRandom()};
   if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
 }
@@ -61,6 +62,7 @@ Task<> Scrubber::ScrubRepeatedly() {
 
 // A restart repeats at most an eighth of the work since the previous one.
 void Scrubber::SavePositionIfDue(Position position) {
+  if (store_.GetShardIndex() != 0) return;  // Only that shard has properties.
   const TimePoint now = loop_.GetTime();
   if (now - save_time_ < std::clamp((now - start_time_) / 8, kMinSaveInterval, kMaxSaveInterval)) {
     return;

@@ -9,11 +9,12 @@ constexpr uint64_t kMaxResyncInFlightBytes = 32 * kMiB;
 
 }  // namespace
 
-StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options)
+StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options,
+                           const StoreRun& run)
     : loop_(loop),
       store_(store),
       layout_key_(options.layout_key),
-      run_id_(loop.GenerateRandom() | 1),
+      run_(run),
       peers_(loop, store.GetIdentity().cluster_id),
       resync_limiter_(loop, options.resync_bytes_per_second, kMaxResyncInFlightBytes),
       loop_meter_(loop.GetTime()),

@@ -13,10 +13,16 @@
 
 namespace walbd {
 
-// What the replicas of one store share.
+// One start of a store's server. It is the same in every shard.
+struct StoreRun {
+  uint64_t id = 0;  // See AttachReply.
+  StoreProgress initial_progress;
+};
+
+// What the replicas of one shard share.
 class StoreContext {
  public:
-  StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options);
+  StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options, const StoreRun& run);
 
   EventLoop& GetLoop() { return loop_; }
   Store& GetStore() { return store_; }
@@ -25,17 +31,17 @@ class StoreContext {
   RequestTotals& GetClientReads() { return client_reads_; }
   IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
-  // See AttachReply.
-  uint64_t GetRunId() const { return run_id_; }
+  uint64_t GetRunId() const { return run_.id; }
+  StoreProgress GetInitialProgress() const { return run_.initial_progress; }
 
-  // The recent busy share of the store's thread or of its flusher, whichever is higher.
+  // The recent busy share of the shard's thread or of its flusher, whichever is higher.
   uint8_t GetUtilizationPercent();
 
  private:
   EventLoop& loop_;
   Store& store_;
   const LayoutKey layout_key_;
-  const uint64_t run_id_;
+  const StoreRun run_;
   StoreClient peers_;
   BandwidthLimiter resync_limiter_;
   RequestTotals client_reads_;

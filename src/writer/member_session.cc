@@ -74,8 +74,8 @@ void MemberSession::Attach(AttachRequest request) {
 void MemberSession::SendAttach() {
   retry_timer_.Stop();
   if (!exchange_) {
-    exchange_ =
-        std::make_unique<Exchange>(client_, member_.store, static_cast<Exchange::Handler&>(*this));
+    exchange_ = std::make_unique<Exchange>(
+        client_, member_.store, static_cast<Exchange::Handler&>(*this), member_.replica_id);
   }
   ++request_.request_id;
   request_.acknowledged = acknowledged_;

@@ -12,7 +12,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.attachments import VmHosts  # noqa: E402
-from harness.cluster import MIB, NODES, Cluster  # noqa: E402
+from harness.cluster import MIB, NODES, SHARDED_NODE_SETTINGS, Cluster  # noqa: E402
 from harness.disks import PowerCutFileSystem  # noqa: E402
 from harness.guest import install_qemu_10  # noqa: E402
 from harness.network import Network  # noqa: E402
@@ -41,6 +41,8 @@ def pytest_addoption(parser):
     parser.addoption("--soak-seconds", type=int,
                      help="run each test of test_overlapping_faults.py and of "
                           "test_vm_random_operations.py for this long")
+    parser.addoption("--shards", action="store_true",
+                     help="give the small stores of the tests one shard for each 4 MiB of journal")
     parser.addoption("--postgresql", action="store_true",
                      help="also run the guest tests that need the package postgresql-15")
 
@@ -101,6 +103,8 @@ def resources(directory):
 def new_cluster(request, executable, directory, resources):
     """A cluster that is neither configured nor started."""
     cluster = Cluster(executable, directory / "cluster", resources.enter_context(reserve_ports()))
+    if request.config.getoption("--shards"):
+        cluster.default_node_settings = SHARDED_NODE_SETTINGS
     request.node.cluster = cluster
     yield cluster
     cluster.shut_down()

@@ -91,7 +91,7 @@ def test_large_writes_after_small_ones_stay_within_the_node_budget(new_cluster, 
                                                                    directory, resources):
     """A full file system stops node0's flusher, so that deep queues fill its journal twice."""
     cluster, journal_size = new_cluster, 1024 * MIB
-    cluster.configure(volatile_cache=False)
+    cluster.configure(volatile_cache=False, max_shard_count=1)
     mount_point = resources.enter_context(mount_tmpfs(directory / "node0", journal_size + 96 * MIB))
     with cluster.edit_config("node0") as config:
         config["node"]["stores"][0].update(path=str(mount_point / "store.img"),

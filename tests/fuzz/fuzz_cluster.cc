@@ -95,10 +95,9 @@ Status FuzzCluster::StartNode(size_t index) {
     if (!store) return std::unexpected(store.error());
     node.store = std::move(*store);
     node.store->SetFailureHandler([](const Error& /*error*/) {});
-    auto server = StoreServer::Start(*node.process, *node.store, GetNodeAddress(index), {});
-    if (!server) return std::unexpected(server.error());
-    node.server = std::move(*server);
-    return {};
+    node.server = std::make_unique<StoreServer>(*node.process, *node.store, ReplicaOptions());
+    const Status loaded = node.server->Load();
+    return loaded ? node.server->Listen(GetNodeAddress(index)) : loaded;
   }();
   if (!status) KillNode(index);
   return status;

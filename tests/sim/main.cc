@@ -89,6 +89,8 @@ int main(int argc, char** argv) {
                "Write blocks whose CRC32Cs are equal: that of zeros, 0 or 1");
   app.add_flag("--read-errors", options.modes.has_read_errors,
                "Also inject transient read errors on any disk");
+  app.add_flag("--shards", options.modes.has_shards,
+               "Give each store several shards, and move replicas between them");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")
       ->check(CLI::Range(1, 4096));
   app.add_option("--cpu-timeout", options.cpu_timeout_s, "Processor seconds that a seed may use")

@@ -16,6 +16,7 @@ from .processes import TIMEOUT_SECONDS, DetachedProcess, Result, run_command, wa
 MIB = 1 << 20
 BLOCK_SIZE = 4096
 JOURNAL_SIZE = 16 * MIB
+SHARDED_NODE_SETTINGS: dict[str, object] = {"min_shard_journal_size": 4 * MIB}
 NODES = ("node0", "node1", "node2")
 
 Json = dict[str, Any]
@@ -33,6 +34,7 @@ class Cluster:
         # Wrap the commands that start the named processes, and all other commands.
         self.process_prefixes: dict[str, list[str]] = {}
         self.command_prefix: list[str] = []
+        self.default_node_settings: dict[str, object] = {}
         self._processes: dict[str, DetachedProcess] = {}
         self._log_start_offsets: dict[str, int] = {}
         # Runs `dev down` at the end of its input, which also comes if the test runner is killed.
@@ -56,7 +58,7 @@ class Cluster:
                      *(["--nbd-tcp"] if nbd_tcp else []))
         for index in range(nodes):
             with self.edit_config(f"node{index}") as config:
-                config["node"].update(node_settings)
+                config["node"].update(self.default_node_settings | node_settings)
 
     def get_config_path(self, name: str = "") -> Path:
         """Returns the configuration of process `name`, or by default of the command line."""

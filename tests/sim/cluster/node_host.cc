@@ -40,6 +40,8 @@ void NodeHost::OnStart() {
                            .store = options_.store,
                            .replica = options_.replica};
   options.replica.layout_key = layout_key_;
+  while (1 + options.further_loops.size() < options_.thread_count)
+    options.further_loops.push_back(&GetProcess().CreateThread());
   options.get_device_id = [this] { return GetName(); };
   options.get_file_identity = [this] {
     return FileIdentity{.boot_id = std::hash<std::string>()(GetName()), .number = file_number_};

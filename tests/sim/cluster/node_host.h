@@ -12,10 +12,19 @@
 namespace walbd::sim {
 
 struct NodeHostOptions {
+  // Gives each of `shard_count` shards a journal of the present `journal_size`.
+  void SetShards(uint32_t shard_count, size_t shard_thread_count) {
+    store.max_shard_count = shard_count;
+    store.min_shard_journal_size = journal_size;
+    journal_size *= shard_count;
+    thread_count = shard_thread_count;
+  }
+
   uint64_t disk_size = kGiB;
   uint64_t journal_size = kMinJournalSize;
   std::string node_name;  // The host's name if it is empty.
   std::string rack;
+  size_t thread_count = 1;
   DiskOptions disk;
   StoreOptions store;
   ReplicaOptions replica;
@@ -42,6 +51,11 @@ class NodeHost final : public Host {
   // The last report of the running or the previous process.
   const StoreReport& GetReport() const { return report_; }
   bool IsServing() const { return IsRunning() && report_.phase == StorePhase::kServing; }
+  // Null unless it serves a store that has several shards.
+  ShardRouter* GetShardRouter() const {
+    const bool has_server = IsRunning() && store_host_->GetServer() != nullptr;
+    return has_server ? store_host_->GetServer()->GetRouter() : nullptr;
+  }
   // The process waits for an operator to restart it.
   bool HasFailed() const { return IsRunning() && report_.phase == StorePhase::kFailed; }
   // Why the running process has not started, or an empty string.

@@ -1,6 +1,7 @@
 #include "tests/sim/cluster/replica_image.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
 #include "protocol/admin_messages.h"
@@ -33,9 +34,12 @@ std::vector<ReplicaImage> ReadCompleteReplicas(Disk& disk, const VolumeLayout& l
   Disk copy(simulation, disk.GetSize());
   copy.RestoreSnapshot(disk.TakeSnapshot());
   Process& process = simulation.CreateProcess("copy");
-  const auto store = simulation.RunTask(Store::Open(process, copy.Open(process), {}));
+  const auto shards = simulation.RunTask(Store::OpenAllShards(process, copy.Open(process), {}));
+  std::vector<ReplicaLog*> logs;
+  for (const auto& shard : shards.value())
+    std::ranges::copy(shard->GetReplicas(), std::back_inserter(logs));
   std::vector<ReplicaImage> images;
-  for (ReplicaLog* log : store.value()->GetReplicas()) {
+  for (ReplicaLog* log : logs) {
     ReplicaMetadata metadata;
     WALBD_CHECK(Decode(log->GetMetadata(), metadata));
     if (metadata.layout.volume_id != layout.volume_id || metadata.resync) continue;

@@ -30,11 +30,12 @@ std::optional<RecoveredStore> RecoverStore(const DiskImage& image, uint64_t disk
   Disk disk(simulation, disk_size);
   disk.RestoreSnapshot(image);
   Process& process = simulation.CreateProcess("copy");
-  const auto store =
-      simulation.RunTask(Store::Open(process, disk.Open(process), {.accepts_read_errors = true}));
-  if (!store) return std::nullopt;
-  RecoveredStore recovered{(*store)->GetIdentity().store_id, (*store)->GetProgress(),
-                           (*store)->HasDamagedLastBatch()};
+  const auto shards = simulation.RunTask(
+      Store::OpenAllShards(process, disk.Open(process), {.accepts_read_errors = true}));
+  if (!shards) return std::nullopt;
+  const Store& store = *shards->front();
+  RecoveredStore recovered{store.GetIdentity().store_id, store.GetProgress(),
+                           store.HasDamagedLastBatch()};
   --recovered.progress.boot_count;
   return recovered;
 }

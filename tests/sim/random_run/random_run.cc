@@ -15,6 +15,7 @@
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
+#include "tests/sim/random_run/shard_mover.h"
 #include "tests/sim/random_run/vm_operator.h"
 
 namespace walbd::sim {
@@ -34,6 +35,7 @@ class RandomRun {
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
     if (modes.has_read_errors) injector_.EnableReadErrors();
+    if (modes.has_shards) shard_move_task_.Spawn(MoveReplicasBetweenShards(cluster));
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
@@ -373,6 +375,7 @@ class RandomRun {
   // Present in the runs that have VMs. It then gives the commands that move or delete a volume.
   std::optional<VmOperator> vm_operator_;
   TaskGroup admin_tasks_;
+  TaskGroup shard_move_task_;
 };
 
 }  // namespace
@@ -380,7 +383,11 @@ class RandomRun {
 RunResult RunSeed(uint64_t seed, RunModes modes) {
   SetCrcCollisions(modes.has_crc_collisions);
   Random option_random(~seed);
-  const ClusterOptions options = GenerateClusterOptions(option_random);
+  ClusterOptions options = GenerateClusterOptions(option_random);
+  if (modes.has_shards) {
+    const auto shard_count = static_cast<uint32_t>(option_random.GenerateBetween(2, 4));
+    options.node.SetShards(shard_count, option_random.GenerateBetween(2, shard_count));
+  }
   Cluster cluster(seed, options);
   const Simulation& simulation = cluster.GetSimulation();
   if (option_random.GenerateBool(0.1)) {

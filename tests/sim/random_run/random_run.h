@@ -28,6 +28,7 @@ struct RunResult {
 struct RunModes {
   bool has_crc_collisions = false;  // See SetCrcCollisions.
   bool has_read_errors = false;     // Any disk fails reads for a while, and keeps its content.
+  bool has_shards = false;          // Each store has several shards, between which replicas move.
 };
 
 // Builds a random cluster, and alternates between load with faults and a check of convergence.

@@ -27,7 +27,8 @@ std::map<uint64_t, RunResult> RunSeeds(const std::vector<uint64_t>& seeds, RunMo
                              EXPECT_EQ(result.violation, "")
                                  << "walbd_sim --seed " << seed
                                  << (modes.has_crc_collisions ? " --crc-collisions" : "")
-                                 << (modes.has_read_errors ? " --read-errors" : "");
+                                 << (modes.has_read_errors ? " --read-errors" : "")
+                                 << (modes.has_shards ? " --shards" : "");
                              results[seed] = result;
                            });
   return results;
@@ -144,6 +145,16 @@ TEST(RandomRunTest, SeedsWithCrcCollisionsAndReadErrorsPass) {
   const std::vector<uint64_t> seeds = ListSeeds(kIsSanitized ? 10 : 200);
   EXPECT_EQ(RunSeeds(seeds, {.has_crc_collisions = true, .has_read_errors = true}).size(),
             seeds.size());
+}
+
+TEST(RandomRunTest, SeedsWithShardsPassAndMoveReplicas) {
+  std::set<std::string, std::less<>> event_names;
+  for (const auto& [seed, result] :
+       RunSeeds(ListSeeds(kIsSanitized ? 20 : 600), {.has_shards = true})) {
+    for (const EventCount& event : result.events) event_names.insert(event.name);
+  }
+  EXPECT_THAT(event_names,
+              ::testing::IsSupersetOf({"replica.request_redirected", "replica.shard_moved"}));
 }
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {

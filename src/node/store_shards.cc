@@ -1,0 +1,163 @@
+#include "node/store_shards.h"
+
+#include <utility>
+
+#include "replica/replica_metadata.h"
+
+namespace walbd {
+namespace {
+
+// Waits for all of `futures`, and returns the first error.
+Task<Status> AwaitStatuses(std::vector<Future<Status>> futures) {
+  Status result;
+  for (Future<Status>& future : futures) {
+    Status status = co_await future;
+    if (result) result = std::move(status);
+  }
+  co_return result;
+}
+
+uint64_t SumShardReplicaIds(Store& shard) {
+  uint64_t sum = 0;
+  for (const ReplicaLog* log : shard.GetReplicas()) sum += log->GetReplicaId();
+  return sum;
+}
+
+}  // namespace
+
+StoreShards::StoreShards(EventLoop& loop, std::span<EventLoop* const> further_loops,
+                         Callback<Error> on_failure)
+    : loop_(loop), thread_count_(1 + further_loops.size()), on_failure_(std::move(on_failure)) {
+  for (uint32_t index = 1; index < kMaxShardCount; ++index) {
+    const size_t thread_index = index % thread_count_;
+    hosts_.emplace_back(thread_index == 0 ? loop : *further_loops[thread_index - 1], index);
+  }
+}
+
+auto StoreShards::CallHosts(const auto& function) {
+  std::vector<decltype(hosts_.front().GetHandle().Call(loop_, function))> futures;
+  futures.reserve(used_host_count_);
+  for (size_t index = 0; index < used_host_count_; ++index)
+    futures.push_back(hosts_[index].GetHandle().Call(loop_, function));
+  return futures;
+}
+
+Task<Status> StoreShards::Open(std::unique_ptr<Device> device, StoreOptions options) {
+  Result<std::shared_ptr<SharedStore>> shared = co_await PrepareStore(loop_, *device, options);
+  if (!shared) {
+    co_await Sleep(loop_, Duration::zero());  // The device must not be destroyed in its callback.
+    device.reset();
+    co_return std::unexpected(shared.error());
+  }
+  used_host_count_ = GetShardCount(**shared) - 1;
+  Task<Status> opening = OpenShards(std::move(device), std::move(*shared));
+  const Status status = co_await std::move(opening);
+  if (!status) {
+    Drop();
+    co_await WaitUntilDropped();
+  }
+  co_return status;
+}
+
+Task<Status> StoreShards::OpenShards(std::unique_ptr<Device> device,
+                                     std::shared_ptr<SharedStore> shared) {
+  // The shards wait for each other, so none starts before all have a device.
+  if (used_host_count_ > 0) {
+    const DeviceFactory create_device = device->Share();
+    Task<Status> creation =
+        AwaitStatuses(CallHosts([create_device](ShardHost& host) -> Task<Status> {
+          co_return host.CreateDevice(create_device);
+        }));
+    const Status created = co_await std::move(creation);
+    if (!created) co_return created;
+    // Only the factory's devices write concurrently on every file system.
+    Result<std::unique_ptr<Device>> first_device = create_device(loop_);
+    if (!first_device) co_return std::unexpected(first_device.error());
+    device = std::move(*first_device);
+  }
+  const auto report_failure = [self = handle_.GetHandle(), drop_count = drop_count_](Error error) {
+    self.Post([drop_count, error = std::move(error)](StoreShards& shards) {
+      if (shards.drop_count_ == drop_count) shards.on_failure_(error);
+    });
+  };
+  Task<Status> further_openings = AwaitStatuses(CallHosts(
+      [shared, report_failure](ShardHost& host) { return host.Open(shared, report_failure); }));
+  Task<Result<std::unique_ptr<Store>>> opening =
+      Store::OpenShard(loop_, std::move(device), shared, 0);
+  Result<std::unique_ptr<Store>> first_shard = co_await std::move(opening);
+  if (!first_shard) co_return std::unexpected(first_shard.error());
+  (*first_shard)->SetFailureHandler([this](Error error) { on_failure_(std::move(error)); });
+  const Status opened = co_await std::move(further_openings);
+  if (opened) first_shard_ = std::move(*first_shard);
+  co_return opened;
+}
+
+Task<Status> StoreShards::StartServer(ReplicaOptions options) {
+  server_ = std::make_unique<StoreServer>(loop_, *first_shard_, options, thread_count_);
+  const Status loaded = server_->Load();
+  ShardRouter* const router = server_->GetRouter();
+  if (!loaded || router == nullptr) co_return loaded;
+  // These belong to this loop, to which the router sends their requests.
+  options.merge_certificates = nullptr;
+  options.witness = nullptr;
+  auto futures = CallHosts([options, run = server_->GetRun(), handle = router->GetHandle()](
+                               ShardHost& host) -> Task<Result<ShardDescription>> {
+    co_return host.StartServer(options, run, handle);
+  });
+  for (auto& future : futures) {
+    const Result<ShardDescription> shard = co_await future;
+    if (!shard) co_return std::unexpected(shard.error());
+    router->AddShard(*shard);
+  }
+  co_return Status();
+}
+
+void StoreShards::StopServer() {
+  server_.reset();
+  for (size_t index = 0; index < used_host_count_; ++index)
+    hosts_[index].GetHandle().Post([](ShardHost& host) { host.StopServer(); });
+}
+
+Task<Status> StoreShards::Close() {
+  if (!first_shard_ || std::exchange(is_closing_, true)) {
+    Drop();
+    co_await WaitUntilDropped();
+    co_return Status();
+  }
+  StopServer();
+  Task<Status> further_closings =
+      AwaitStatuses(CallHosts([](ShardHost& host) { return host.GetStore().Close(); }));
+  const Status first_status = co_await first_shard_->Close();
+  const Status further_status = co_await std::move(further_closings);
+  co_return first_status ? further_status : first_status;
+}
+
+void StoreShards::Drop() {
+  ++drop_count_;
+  is_closing_ = false;
+  server_.reset();
+  first_shard_.reset();
+  for (size_t index = 0; index < used_host_count_; ++index)
+    hosts_[index].GetHandle().Post([](ShardHost& host) { host.Drop(); });
+}
+
+Task<> StoreShards::WaitUntilDropped() {
+  auto futures = CallHosts([](ShardHost& /*host*/) -> Task<> { co_return; });
+  for (auto& future : futures) co_await future;
+}
+
+Task<> StoreShards::MarkAllReplicasUnverified() {
+  auto futures = CallHosts([](ShardHost& host) { return MarkReplicasUnverified(host.GetStore()); });
+  co_await MarkReplicasUnverified(*first_shard_);
+  for (auto& future : futures) co_await future;
+}
+
+Task<uint64_t> StoreShards::SumReplicaIds() {
+  auto futures = CallHosts(
+      [](ShardHost& host) -> Task<uint64_t> { co_return SumShardReplicaIds(host.GetStore()); });
+  uint64_t sum = SumShardReplicaIds(*first_shard_);
+  for (auto& future : futures) sum += co_await future;
+  co_return sum;
+}
+
+}  // namespace walbd

@@ -1,0 +1,194 @@
+#include "replica/shard_router.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+#include "protocol/authorization.h"
+#include "replica/access_control.h"
+#include "replica/shard_replies.h"
+
+namespace walbd {
+namespace {
+
+void ExecuteOnShard(ShardServer& server, ForwardedRequest& request) {
+  const ReplyAddress client{.link = std::make_shared<ClientLink>()};
+  client.link->peer = std::move(request.peer);
+  client.link->format_version = request.format_version;
+  client.link->on_forwarded_reply = std::move(request.on_reply);
+  server.GetReplicas().OnRequest(request.message, client);
+}
+
+void AddMovingReplica(const ReleasedReplica& replica, const GetStatusRequest& request,
+                      const PeerIdentity& peer, GetStatusReply& reply) {
+  const uint64_t replica_id = replica.status.replica_id;
+  const auto position =
+      std::ranges::lower_bound(reply.replicas, replica_id, {}, &ReplicaStatus::replica_id);
+  if ((position == reply.replicas.end() || position->replica_id != replica_id) &&
+      (!request.volume_id || request.volume_id == replica.status.volume_id) &&
+      (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) &&
+      MayUseReplica(peer, replica.metadata)) {
+    reply.replicas.insert(position, replica.status);
+  }
+}
+
+}  // namespace
+
+ShardRouter::ShardRouter(EventLoop& loop, size_t thread_count, uint64_t max_replica_count)
+    : loop_(loop),
+      thread_count_(thread_count),
+      max_replica_count_(max_replica_count),
+      balancer_(thread_count) {}
+
+void ShardRouter::AddShard(const ShardDescription& shard) {
+  const auto shard_index = static_cast<uint8_t>(shards_.size());
+  shards_.push_back({shard.server});
+  for (const auto& [replica_id, volume_id] : shard.volume_ids)
+    AddLocation(replica_id, {shard_index, volume_id});
+}
+
+void ShardRouter::AddLocation(uint64_t replica_id, Location location) {
+  locations_.emplace(replica_id, location);
+  ++shards_[location.shard_index].replica_count;
+}
+
+std::vector<uint64_t> ShardRouter::ListReplicaIds() const {
+  const auto ids = std::views::keys(locations_);
+  return {ids.begin(), ids.end()};
+}
+
+void ShardRouter::Route(ForwardedRequest request) {
+  std::visit(
+      [&]<typename T>(const T& typed) {
+        if constexpr (AnyOf<T, GetStatusRequest, GetActivityRequest>) {
+          tasks_.Spawn(Gather<T>(std::move(request)));
+        } else if constexpr (requires { typed.replica_id; }) {
+          const uint64_t replica_id = typed.replica_id;
+          RouteToReplica(replica_id, std::move(request));
+        } else {
+          GetShard(0).Post([forwarded = std::move(request)](ShardServer& server) mutable {
+            ExecuteOnShard(server, forwarded);
+          });
+        }
+      },
+      request.message);
+}
+
+void ShardRouter::RouteToReplica(uint64_t replica_id, ForwardedRequest request) {
+  if (IsMoving(replica_id)) {
+    move_->waiters.emplace_back([this, replica_id, request = std::move(request)]() mutable {
+      RouteToReplica(replica_id, std::move(request));
+    });
+    return;
+  }
+  const auto* creation = std::get_if<CreateReplicaRequest>(&request.message);
+  if (creation != nullptr && !locations_.contains(replica_id))
+    AddLocation(replica_id, {SelectShard(creation->layout.volume_id), creation->layout.volume_id});
+  // Shard 0 answers for an unknown replica.
+  const auto location = locations_.find(replica_id);
+  const bool is_known = location != locations_.end();
+  const bool is_change =
+      is_known &&
+      (creation != nullptr || std::holds_alternative<DeleteReplicaRequest>(request.message));
+  if (is_change) ++location->second.pending_change_count;
+  GetShard(is_known ? location->second.shard_index : 0)
+      .Post([self = GetHandle(), replica_id, is_change,
+             request = std::move(request)](ShardServer& server) mutable {
+        if (is_change) {
+          request.on_reply = [self, replica_id, shard = server.GetHandle(),
+                              on_reply = std::move(request.on_reply)](Message reply) mutable {
+            // The store may complete the request after the server has stopped.
+            const ShardServer* current = shard.GetObject();
+            if (current == nullptr) return;
+            self.Post([replica_id, exists = current->GetReplicas().HasReplica(replica_id)](
+                          ShardRouter& router) { router.OnChangeAnswered(replica_id, exists); });
+            on_reply(std::move(reply));
+          };
+        }
+        ExecuteOnShard(server, request);
+      });
+}
+
+void ShardRouter::OnChangeAnswered(uint64_t replica_id, bool exists) {
+  const auto location = locations_.find(replica_id);
+  if (--location->second.pending_change_count > 0 || exists) return;
+  --shards_[location->second.shard_index].replica_count;
+  locations_.erase(location);
+}
+
+uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
+  // The new replica may have to take over the blocks of an earlier one. See ReplicaSeeder.
+  for (const auto& [replica_id, location] : locations_) {
+    if (location.volume_id == volume_id &&
+        shards_[location.shard_index].replica_count <= max_replica_count_) {
+      return location.shard_index;
+    }
+  }
+  const auto get_rank = [this](uint8_t index) {
+    const uint64_t replica_count = shards_[index].replica_count;
+    const bool is_busy =
+        balancer_.GetUtilization(index, loop_.GetTime()) >= ShardBalancer::kMinSourceUtilization;
+    return std::tuple(replica_count >= max_replica_count_, index >= thread_count_, is_busy,
+                      replica_count);
+  };
+  uint8_t best_index = 0;
+  for (size_t index = 1; index < shards_.size(); ++index) {
+    if (get_rank(index) < get_rank(best_index)) best_index = index;
+  }
+  return best_index;
+}
+
+void ShardRouter::Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done) {
+  if (IsMoving(replica_id)) {
+    move_->waiters.emplace_back([this, replica_id, done = std::move(done)]() mutable {
+      Locate(replica_id, std::move(done));
+    });
+    return;
+  }
+  const auto location = locations_.find(replica_id);
+  done(location != locations_.end() ? std::optional(location->second.shard_index) : std::nullopt);
+}
+
+void ShardRouter::MarkAllReplicasSuspect() {
+  if (move_) move_->is_suspect = true;
+  for (const Shard& shard : shards_)
+    shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllSuspect(); });
+}
+
+Future<Message> ShardRouter::Execute(size_t shard_index, ForwardedRequest request) {
+  Future<Message> reply;
+  request.on_reply = [&loop = loop_, done = reply.MakeCallback()](Message message) {
+    loop.Post([done, message = std::move(message)]() mutable { done(std::move(message)); });
+  };
+  GetShard(shard_index).Post([request = std::move(request)](ShardServer& server) mutable {
+    ExecuteOnShard(server, request);
+  });
+  return reply;
+}
+
+// The requests are posted together, so only a move that is in progress now can hide a replica. Its
+// source reports the release before it answers.
+template <typename Request>
+Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
+  const std::shared_ptr<const Move> move = move_;
+  std::vector<Future<Message>> futures;
+  futures.reserve(shards_.size());
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    futures.push_back(
+        Execute(index, {forwarded.message, forwarded.peer, forwarded.format_version}));
+  }
+  std::vector<typename Request::Reply> replies;
+  for (Future<Message>& future : futures) {
+    Message reply = co_await future;
+    replies.push_back(std::get<typename Request::Reply>(std::move(reply)));
+  }
+  const Request& request = std::get<Request>(forwarded.message);
+  typename Request::Reply merged = MergeShardReplies(request, std::move(replies));
+  if constexpr (std::same_as<Request, GetStatusRequest>) {
+    if (move && move->replica) AddMovingReplica(*move->replica, request, forwarded.peer, merged);
+  }
+  forwarded.on_reply(std::move(merged));
+}
+
+}  // namespace walbd

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "io/loop_handle.h"
+#include "replica/shard_balancer.h"
+#include "replica/shard_server.h"
+
+namespace walbd {
+
+// A request on its way from the shard of its connection to the shards that execute it.
+struct ForwardedRequest {
+  Message message;
+  PeerIdentity peer;
+  uint32_t format_version = 0;  // See ClientLink.
+  Callback<Message> on_reply;   // Any thread may call it.
+};
+
+struct ShardDescription {
+  LoopHandle<ShardServer> server;
+  absl::btree_map<uint64_t, uint64_t> volume_ids;  // By replica id.
+};
+
+// Knows the shard of each replica of a store, passes requests to it, and moves replicas between
+// shards. It belongs to the loop of shard 0, and is on no write's path.
+//
+// - Everything that it posts to one shard runs in order. So a request that it sends to a replica's
+//   shard finds the replica there, if that exists.
+// - Requests for a replica that is moving wait for the end of the move.
+// - A store's status lists each replica once, during a move too.
+class ShardRouter {
+ public:
+  // Shard `i` runs on thread `i % thread_count`. `max_replica_count` is that of one shard.
+  ShardRouter(EventLoop& loop, size_t thread_count, uint64_t max_replica_count);
+
+  // Every shard is added, in order, before any other call.
+  void AddShard(const ShardDescription& shard);
+
+  void Route(ForwardedRequest request);
+  // `done` gets nothing for an unknown replica.
+  void Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done);
+  void MarkAllReplicasSuspect();
+  void OnLoadReport(uint8_t shard_index, ShardLoad load);
+  // Skips the moves of replicas that are unknown or busy. It does nothing during earlier moves.
+  void StartMoves(std::vector<ShardMove> moves);
+
+  const LoopHandle<ShardServer>& GetShard(size_t index) const { return shards_[index].server; }
+  std::vector<uint64_t> ListReplicaIds() const;
+  size_t GetShardCount() const { return shards_.size(); }
+  const LoopHandle<ShardRouter>& GetHandle() const { return handle_.GetHandle(); }
+
+ private:
+  struct Shard {
+    LoopHandle<ShardServer> server;
+    uint64_t replica_count = 0;
+  };
+
+  // It may outlast its replica.
+  struct Location {
+    uint8_t shard_index = 0;
+    uint64_t volume_id = 0;
+    uint32_t pending_change_count = 0;  // Unanswered creations and deletions.
+  };
+
+  struct Move {
+    uint64_t replica_id = 0;
+    std::optional<ReleasedReplica> replica;  // Set once the source has stopped serving it.
+    bool is_suspect = false;
+    std::vector<Callback<>> waiters;
+  };
+
+  bool IsMoving(uint64_t replica_id) const { return move_ && move_->replica_id == replica_id; }
+  void RouteToReplica(uint64_t replica_id, ForwardedRequest request);
+  uint8_t SelectShard(uint64_t volume_id) const;
+  void AddLocation(uint64_t replica_id, Location location);
+  void OnChangeAnswered(uint64_t replica_id, bool exists);
+  Future<Message> Execute(size_t shard_index, ForwardedRequest request);
+  template <typename Request>
+  Task<> Gather(ForwardedRequest forwarded);
+  Task<> RunMoves(std::vector<ShardMove> moves);
+  // Returns the shard that has the replica afterwards.
+  Task<uint8_t> MoveReplica(Move& move, uint8_t source_index, uint8_t target_index);
+
+  EventLoop& loop_;
+  const size_t thread_count_;
+  const uint64_t max_replica_count_;
+  std::vector<Shard> shards_;
+  absl::btree_map<uint64_t, Location> locations_;  // By replica id.
+  ShardBalancer balancer_;
+  std::shared_ptr<Move> move_;  // Null unless a replica is moving.
+  TaskGroup move_task_;
+  TaskGroup tasks_;
+  LoopHandle<ShardRouter>::Owner handle_{loop_, *this};
+};
+
+}  // namespace walbd

@@ -1,0 +1,72 @@
+#include "replica/shard_balancer.h"
+
+#include <gmock/gmock.h>
+
+namespace walbd {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Replica `i` has `request_counts[i]` requests.
+ShardLoad MakeLoad(double utilization, const std::vector<uint64_t>& request_counts) {
+  ShardLoad load{.utilization = utilization};
+  for (const uint64_t count : request_counts)
+    load.replicas.push_back({load.replicas.size(), count, /*is_movable=*/true});
+  return load;
+}
+
+class ShardBalancerTest : public testing::Test {
+ protected:
+  // Reports `load` for shard 0 and `other_utilization` for the others, for `count` intervals.
+  std::vector<ShardMove> Report(const ShardLoad& load, double other_utilization = 0,
+                                uint32_t count = ShardBalancer::kMinBusyReportCount) {
+    std::vector<ShardMove> moves;
+    for (; count > 0; --count) {
+      EXPECT_THAT(moves, IsEmpty());
+      now_ += ShardLoad::kInterval;
+      for (const uint8_t index : {1, 2}) balancer_.OnLoadReport(index, {other_utilization}, now_);
+      moves = balancer_.OnLoadReport(0, load, now_);
+    }
+    return moves;
+  }
+
+  ShardBalancer balancer_{3};
+  TimePoint now_{1h};
+};
+
+TEST_F(ShardBalancerTest, SaturatedShardSpreadsEqualReplicas) {
+  EXPECT_THAT(Report(MakeLoad(1, {100, 100, 100})), ElementsAre(ShardMove{1, 1}, ShardMove{2, 2}));
+}
+
+TEST_F(ShardBalancerTest, BusiestReplicaStays) {
+  EXPECT_THAT(Report(MakeLoad(1, {100})), IsEmpty());
+  EXPECT_THAT(Report(MakeLoad(1, {10, 100}), 0, 1), ElementsAre(ShardMove{0, 1}));
+}
+
+TEST_F(ShardBalancerTest, ShortBurstsMoveNothing) {
+  for (int burst = 0; burst < 3; ++burst) {
+    EXPECT_THAT(Report(MakeLoad(1, {100, 100}), 0, ShardBalancer::kMinBusyReportCount - 1),
+                IsEmpty());
+    EXPECT_THAT(Report(MakeLoad(0.2, {10, 10}), 0, 1), IsEmpty());
+  }
+}
+
+TEST_F(ShardBalancerTest, NothingMovesToShardsThatAreAlmostAsBusy) {
+  EXPECT_THAT(Report(MakeLoad(1, {100, 100, 100, 1}), 0.8), IsEmpty());
+}
+
+TEST_F(ShardBalancerTest, ReplicaThatIsNotMovableStays) {
+  ShardLoad load = MakeLoad(1, {100, 100});
+  load.replicas[1].is_movable = false;
+  EXPECT_THAT(Report(load), IsEmpty());
+}
+
+TEST_F(ShardBalancerTest, ShardWithoutRecentReportsIsIdle) {
+  Report(MakeLoad(1, {100}));
+  EXPECT_EQ(balancer_.GetUtilization(0, now_), 1);
+  EXPECT_EQ(balancer_.GetUtilization(0, now_ + 1s), 0);
+}
+
+}  // namespace
+}  // namespace walbd
