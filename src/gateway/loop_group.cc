@@ -28,6 +28,8 @@ LoopGroup::LoopGroup(std::span<UringLoop* const> loops, SpinPolicy& spin_policy)
 void LoopGroup::RunRound(std::span<Duration> busy_times) {
   const bool has_events = WaitForWork();
   const TimePoint now = ReadClock();
+  // The descriptor of a nested loop stands for many, so that loop's own interval is the longer one.
+  Duration event_interval = first_loop_.GetEventInterval();
   if (has_events || first_loop_.GetWorkDeadline() <= now) {
     busy_times.front() += first_loop_.HandleEvents();
   }
@@ -35,10 +37,12 @@ void LoopGroup::RunRound(std::span<Duration> busy_times) {
     const bool may_have_events = std::exchange(nested.is_readable, false) || !nested.watch;
     if ((may_have_events && nested.loop.CollectEvents(Duration::zero())) ||
         nested.loop.GetWorkDeadline() <= now) {
+      event_interval = std::max(event_interval, nested.loop.GetEventInterval());
       busy_times[index] += nested.loop.HandleEvents();
     }
     ++index;
   }
+  if (wait_duration_) spin_policy_.RecordWait(*std::exchange(wait_duration_, {}), event_interval);
 }
 
 TimePoint LoopGroup::GetWorkDeadline() const {
@@ -64,7 +68,7 @@ bool LoopGroup::WaitForWork() {
     has_work = has_events || GetWorkDeadline() <= now;
   }
   if (!has_work) has_events = SleepUntilWork();
-  spin_policy_.RecordWait(ReadClock() - start_time);
+  wait_duration_ = ReadClock() - start_time;
   return has_events;
 }
 

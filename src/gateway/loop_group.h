@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "io/spin_policy.h"
@@ -36,6 +37,7 @@ class LoopGroup {
   UringLoop& first_loop_;
   std::deque<NestedLoop> nested_loops_;
   SpinPolicy& spin_policy_;
+  std::optional<Duration> wait_duration_;  // Of the current round, if it has waited.
 };
 
 }  // namespace walbd

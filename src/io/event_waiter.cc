@@ -25,7 +25,11 @@ std::span<const size_t> EventWaiter::Wait(std::span<UringLoop* const> loops) {
   if (PollLoops(loops, start)) return ready_indexes_;
   Spin(loops, start);
   if (ready_indexes_.empty()) SleepUntilReady(loops);
-  spin_policy_.RecordWait(ReadClock() - start);
+  Duration event_interval = ready_indexes_.empty() ? Duration::zero() : Duration::max();
+  for (const size_t index : ready_indexes_) {
+    event_interval = std::min(event_interval, loops[index]->GetEventInterval());
+  }
+  spin_policy_.RecordWait(ReadClock() - start, event_interval);
   return ready_indexes_;
 }
 

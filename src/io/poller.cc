@@ -43,7 +43,17 @@ bool Poller::Wait(std::optional<Duration> timeout) {
                                    timeout ? &time : nullptr, nullptr);
   WALBD_CHECK(count >= 0 || errno == EINTR);
   event_count_ = std::max(count, 0);
-  return event_count_ > 0;
+  event_interval_ = Duration::zero();
+  if (event_count_ == 0) return false;
+  // The loop also loads the registrations into the cache in parallel.
+  const TimePoint now = ReadClock();
+  TimePoint last_ready_time;
+  for (const epoll_event& event : std::span(events_).first(event_count_)) {
+    auto& registration = *static_cast<Registration*>(event.data.ptr);
+    last_ready_time = std::max(last_ready_time, std::exchange(registration.ready_time_, now));
+  }
+  event_interval_ = now - last_ready_time;
+  return true;
 }
 
 void Poller::DispatchEvents() {

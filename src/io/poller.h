@@ -40,6 +40,7 @@ class Poller {
     std::move_only_function<void(uint32_t)> callback_;
     int descriptor_ = -1;
     uint32_t events_ = 0;
+    TimePoint ready_time_;  // When a Wait last reported the descriptor.
   };
 
   explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
@@ -52,6 +53,8 @@ class Poller {
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
   // A signal or an io_uring completion may end the wait early.
   bool Wait(std::optional<Duration> timeout);
+  // The shortest time since a descriptor of the last Wait was ready before, or zero without any.
+  Duration GetEventInterval() const { return event_interval_; }
   // Runs the callbacks for the last Wait.
   void DispatchEvents();
 
@@ -59,6 +62,7 @@ class Poller {
   FileDescriptor epoll_;
   std::array<epoll_event, 256> events_{};
   size_t event_count_ = 0;
+  Duration event_interval_{};
   size_t descriptor_count_ = 0;
 };
 

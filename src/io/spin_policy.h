@@ -1,13 +1,19 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/units.h"
 
 namespace walbd {
 
 // Decides for how long a thread that has run out of work polls before it sleeps
-// (journal/adaptive-polling.md).
+// (journal/adaptive-polling.md). Polling pays in two cases:
+//
+// - The same few sources send in quick succession. They are then waiting for this thread's replies,
+//   and each wakeup would lower their rate.
+// - The thread is busy for much of the time. Polling then adds little CPU time, whereas a late
+//   wakeup would delay many requests.
 class SpinPolicy {
  public:
   static constexpr Duration kSpinLimit = 200us;
@@ -16,14 +22,22 @@ class SpinPolicy {
 
   // Returns zero if the thread should sleep at once.
   Duration GetSpinLimit(TimePoint now) const {
-    if (now < suspended_until_) return Duration::zero();
-    return std::max(credit_.GetLimit(), long_credit_.GetLimit());
+    Duration limit = Duration::zero();
+    if (now < suspended_until_) return limit;
+    for (const Credit& credit : credits_) {
+      if (credit.balance >= credit.min_balance) limit = std::max(limit, credit.spin_limit);
+    }
+    return limit;
   }
 
   // Records a wait of `duration` that ended with an event, with or without sleeping.
-  void RecordWait(Duration duration) {
-    credit_.RecordWait(duration);
-    long_credit_.RecordWait(duration);
+  // `event_interval` is the time since the previous event of the same source.
+  void RecordWait(Duration duration, Duration event_interval) {
+    for (Credit& credit : credits_) {
+      const bool is_hit = duration <= credit.max_wait && event_interval <= credit.max_interval;
+      credit.balance =
+          std::clamp(credit.balance + (is_hit ? 1 : -credit.miss_cost), 0, 5 * credit.min_balance);
+    }
   }
 
   // Records one poll. One that takes long has lost its core to another thread. A sleeping thread
@@ -38,25 +52,24 @@ class SpinPolicy {
   static constexpr int kSuspensionFactor = 32;
   static constexpr Duration kMaxSuspension = 200ms;
 
-  // Allows `limit` while at least `miss_cost` waits end within it for each one that does not.
-  class Credit {
-   public:
-    Credit(Duration limit, int miss_cost) : limit_(limit), miss_cost_(miss_cost) {}
-
-    Duration GetLimit() const { return balance_ >= miss_cost_ ? limit_ : Duration::zero(); }
-    void RecordWait(Duration duration) {
-      balance_ = std::clamp(balance_ + (duration <= limit_ ? 1 : -miss_cost_), 0, 5 * miss_cost_);
-    }
-
-   private:
-    Duration limit_;
-    int miss_cost_;
-    int balance_ = 0;
+  // Allows `spin_limit` while there are at least `miss_cost` hits for each miss.
+  struct Credit {
+    Duration spin_limit;
+    Duration max_wait;
+    Duration max_interval = Duration::max();
+    int miss_cost = 0;
+    int min_balance = miss_cost;
+    int balance = 0;
   };
 
-  // Random events earn neither below about 5,000 a second.
-  Credit credit_{kSpinLimit, 4};
-  Credit long_credit_{kLongSpinLimit, 100};
+  std::array<Credit, 3> credits_ = {
+      {{.spin_limit = kSpinLimit, .max_wait = kSpinLimit, .max_interval = 500us, .miss_cost = 4},
+       {.spin_limit = kLongSpinLimit,
+        .max_wait = kLongSpinLimit,
+        .max_interval = 2ms,
+        .miss_cost = 100},
+       // Random events earn it from about 16,000 a second.
+       {.spin_limit = kLongSpinLimit, .max_wait = 100us, .miss_cost = 4, .min_balance = 40}}};
   TimePoint suspended_until_;
 };
 

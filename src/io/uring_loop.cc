@@ -119,6 +119,8 @@ bool UringLoop::CollectEvents(std::optional<Duration> timeout) {
   return poller_->Wait(timeout);
 }
 
+Duration UringLoop::GetEventInterval() const { return poller_->GetEventInterval(); }
+
 Duration UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
   poller_->DispatchEvents();

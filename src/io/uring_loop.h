@@ -85,6 +85,8 @@ class UringLoop final : public EventLoop {
   TimePoint GetWorkDeadline() const;
   // Waits for at most `timeout`, or without limit. If it returns true, HandleEvents follows.
   bool CollectEvents(std::optional<Duration> timeout);
+  // For SpinPolicy, after CollectEvents. See Poller::GetEventInterval.
+  Duration GetEventInterval() const;
   // Returns the time that it took.
   Duration HandleEvents();
   // False if CollectEvents can report nothing that GetWorkDeadline does not show.

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <random>
+#include <utility>
+
 namespace walbd {
 namespace {
 
@@ -9,7 +13,7 @@ constexpr TimePoint kNow{1h};
 
 SpinPolicy MakePolicy(Duration wait, int wait_count) {
   SpinPolicy policy;
-  for (int index = 0; index < wait_count; ++index) policy.RecordWait(wait);
+  for (int index = 0; index < wait_count; ++index) policy.RecordWait(wait, wait);
   return policy;
 }
 
@@ -21,9 +25,9 @@ TEST(SpinPolicyTest, SpinsOnlyAfterShortWaits) {
 
 TEST(SpinPolicyTest, ToleratesOneLongWaitAndStopsAfterSeveral) {
   SpinPolicy policy = MakePolicy(20us, 1000);
-  policy.RecordWait(10ms);
+  policy.RecordWait(10ms, 10ms);
   EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
-  for (int index = 0; index < 5; ++index) policy.RecordWait(10ms);
+  for (int index = 0; index < 40; ++index) policy.RecordWait(10ms, 10ms);
   EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
 }
 
@@ -32,7 +36,7 @@ TEST(SpinPolicyTest, NeverSpinsForInfrequentRequestsWithThreeQuickReplies) {
   for (int request = 0; request < 1000; ++request) {
     for (const Duration wait : {100us, 10us, 10us, 5000us}) {
       EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
-      policy.RecordWait(wait);
+      policy.RecordWait(wait, wait);
     }
   }
 }
@@ -49,6 +53,29 @@ TEST(SpinPolicyTest, SuspendsSpinningAfterPreemption) {
 TEST(SpinPolicyTest, SpinsThroughDiskWritesOnlyWhileTheyAreBackToBack) {
   EXPECT_EQ(MakePolicy(400us, 20).GetSpinLimit(kNow), 0us);
   EXPECT_EQ(MakePolicy(400us, 1000).GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
+}
+
+// Returns the share of Poisson events from 200 sources before which the thread would poll.
+double ComputePolledShare(double events_per_second) {
+  constexpr int kEventCount = 100'000;
+  std::mt19937_64 random(1);
+  std::exponential_distribution<double> gap_ns(events_per_second / 1e9);
+  std::array<Duration, 200> event_times{};
+  Duration now = 1h;
+  SpinPolicy policy;
+  int polled_count = 0;
+  for (int index = 0; index < kEventCount; ++index) {
+    polled_count += policy.GetSpinLimit(kNow) > 0us ? 1 : 0;
+    const Duration wait(static_cast<int64_t>(gap_ns(random)));
+    now += wait;
+    policy.RecordWait(wait, now - std::exchange(event_times[random() % event_times.size()], now));
+  }
+  return static_cast<double>(polled_count) / kEventCount;
+}
+
+TEST(SpinPolicyTest, SpinsForIndependentSourcesOnlyAtAHighRate) {
+  EXPECT_LT(ComputePolledShare(10'000), 0.001);
+  EXPECT_GT(ComputePolledShare(25'000), 0.99);
 }
 
 }  // namespace
