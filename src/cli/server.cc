@@ -15,20 +15,24 @@
 namespace walbd {
 namespace {
 
+// Blocks the signals, which also keeps them pending across a restart in place.
+Result<FileDescriptor> OpenSignals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.IsValid()) return MakeFileError("create", "signalfd");
+  return descriptor;
+}
+
 Result<FileDescriptor> OpenStopSignals() {
   // A closed connection or a file size limit is an error of one operation.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // systemd counts an exit on SIGHUP as clean, and would not restart the server.
   std::signal(SIGHUP, SIG_IGN);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  if (!descriptor.IsValid()) return MakeFileError("create", "signalfd");
-  return descriptor;
+  return OpenSignals({SIGTERM, SIGINT});
 }
 
 // A machine may boot before its clock is set. Returns false if a stop signal arrives first.
@@ -43,8 +47,25 @@ bool WaitUntilCertificateIsValid(const Config& config, const FileDescriptor& sto
   }
 }
 
-Task<> StartService(std::string_view name, ClusterClient& client, Service& service,
-                    MetricsServer* metrics, Status& status) {
+// Returns only with an error.
+Task<Status> RestartOnEachSignal(UringLoop& loop, Service& service,
+                                 const FileDescriptor& restart_signal) {
+  while (true) {
+    {
+      Future<> received;
+      const auto watch = loop.WatchReadable(restart_signal.Get(), received.MakeCallback());
+      if (!watch) co_return std::unexpected(watch.error());
+      co_await received;
+    }
+    signalfd_siginfo signal_info{};
+    if (::read(restart_signal.Get(), &signal_info, sizeof(signal_info)) < 0) continue;
+    const Status status = co_await service.RestartInPlace();
+    if (!status) co_return status;
+  }
+}
+
+Task<> RunService(std::string_view name, ClusterClient& client, Service& service,
+                  MetricsServer* metrics, const FileDescriptor& restart_signal, Status& status) {
   status = co_await client.JoinCluster();
   if (status) status = co_await service.Start();
   if (!status) {
@@ -54,23 +75,33 @@ Task<> StartService(std::string_view name, ClusterClient& client, Service& servi
   if (metrics != nullptr) service.AddMetrics(metrics->GetSampler());
   spdlog::info("{} is ready", name);
   sd_notify(/*unset_environment=*/0, "READY=1");
+  status = co_await RestartOnEachSignal(client.GetLoop(), service, restart_signal);
+  client.GetLoop().Stop();
 }
 
 }  // namespace
 
-Status RunServer(Role role, const std::string& name, const Config& config,
-                 const std::string& metrics_address, const ServiceFactory& make_service) {
-  const Result<FileDescriptor> signals = OpenStopSignals();
-  if (!signals) return std::unexpected(signals.error());
-  if (!WaitUntilCertificateIsValid(config, *signals)) return {};
-  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
-  if (!client) return std::unexpected(client.error());
+Result<std::unique_ptr<ClusterClient>> CreateServerClient(Role role, const Config& config) {
+  Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
+  if (!client) return client;
   if (const Role held_role = tls::GetProcessCredentials()->GetRole(); held_role != role) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "the certificate '{}' has the role '{}', and this command needs '{}'",
                      config.credentials.certificate_file, GetRoleName(held_role),
                      GetRoleName(role));
   }
+  return client;
+}
+
+Status RunServer(Role role, const std::string& name, const Config& config,
+                 const std::string& metrics_address, const ServiceFactory& make_service) {
+  const Result<FileDescriptor> signals = OpenStopSignals();
+  if (!signals) return std::unexpected(signals.error());
+  const Result<FileDescriptor> restart_signal = OpenSignals({SIGUSR2});
+  if (!restart_signal) return std::unexpected(restart_signal.error());
+  if (!WaitUntilCertificateIsValid(config, *signals)) return {};
+  const Result<std::unique_ptr<ClusterClient>> client = CreateServerClient(role, config);
+  if (!client) return std::unexpected(client.error());
   UringLoop& loop = (*client)->GetLoop();
   Result<std::unique_ptr<Watch>> watch = loop.WatchReadable(signals->Get(), [&] { loop.Stop(); });
   if (!watch) return std::unexpected(watch.error());
@@ -82,16 +113,16 @@ Status RunServer(Role role, const std::string& name, const Config& config,
     if (!metrics) return std::unexpected(metrics.error());
     AddProcessMetrics((*metrics)->GetSampler(), loop, WALBD_VERSION);
   }
-  Status start_status;
-  TaskGroup startup;
-  startup.Spawn(StartService(name, **client, *service, metrics->get(), start_status));
+  Status run_status;
+  TaskGroup tasks;
+  tasks.Spawn(RunService(name, **client, *service, metrics->get(), *restart_signal, run_status));
   loop.Run();
   watch->reset();
-  startup.CancelAll();
+  tasks.CancelAll();
   metrics->reset();
 
   Status stop_status = loop.RunTask(service->Stop());
-  if (!start_status) return start_status;
+  if (!run_status) return run_status;
   spdlog::info("{} has stopped", name);
   return stop_status;
 }

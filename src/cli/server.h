@@ -21,11 +21,17 @@ class Service {
   virtual Task<Status> Start() = 0;
   // It may also follow a Start that failed, was cancelled or never ran.
   virtual Task<Status> Stop() = 0;
+  // Called on SIGUSR2, after a successful Start. It may replace the process's executable.
+  // If it returns success instead, the service continues unchanged. After an error it must stop.
+  virtual Task<Status> RestartInPlace() { co_return Status(); }
   // Called after a successful Start.
   virtual void AddMetrics(LoopSampler& sampler) const = 0;
 };
 
 using ServiceFactory = std::function<std::unique_ptr<Service>(ClusterClient&)>;
+
+// Fails unless the configured certificate has `role`.
+Result<std::unique_ptr<ClusterClient>> CreateServerClient(Role role, const Config& config);
 
 // Joins the cluster, starts the service, reports readiness to $NOTIFY_SOCKET, and stops the service
 // on SIGTERM or SIGINT. It fails unless the configured certificate has `role`. It must be called

@@ -8,6 +8,7 @@
 #include "cli/access_agents.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
+#include "cli/process_restart.h"
 #include "cli/server.h"
 #include "io/file_device.h"
 #include "metadata/access_policy.h"
@@ -40,10 +41,12 @@ class NodeService final : public Service {
 
 class GatewayService final : public Service {
  public:
-  GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series)
+  GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series,
+                 std::optional<std::vector<SavedConnection>> saved_connections)
       : client_(client),
         options_(std::move(options)),
         exports_volume_series_(exports_volume_series),
+        saved_connections_(std::move(saved_connections)),
         access_agent_(client, options_) {
     const PeerIdentity identity = tls::GetProcessCredentials()->GetIdentity();
     options_.is_confined = identity.is_confined;
@@ -53,8 +56,8 @@ class GatewayService final : public Service {
   Task<Status> Start() override {
     const Status admitted = co_await access_agent_.Start();
     if (!admitted) co_return admitted;
-    Task<Result<std::unique_ptr<Gateway>>> starting =
-        Gateway::Start(client_.GetLoop(), client_.GetAccess().metadata, options_);
+    Task<Result<std::unique_ptr<Gateway>>> starting = Gateway::Start(
+        client_.GetLoop(), client_.GetAccess().metadata, options_, std::move(saved_connections_));
     Result<std::unique_ptr<Gateway>> gateway = co_await std::move(starting);
     if (!gateway) co_return std::unexpected(gateway.error());
     gateway_ = std::move(*gateway);
@@ -66,6 +69,18 @@ class GatewayService final : public Service {
     co_return Status();
   }
 
+  Task<Status> RestartInPlace() override {
+    const Status checked = co_await CheckNextExecutable(client_.GetLoop());
+    if (!checked) {
+      spdlog::error("gateway {} continues without a restart: {}", options_.name,
+                    checked.error().message);
+      co_return Status();
+    }
+    spdlog::info("gateway {}: restarting", options_.name);
+    const std::vector<SavedConnection> connections = co_await gateway_->SaveConnections();
+    co_return std::unexpected(ExecuteNextExecutable(connections));
+  }
+
   void AddMetrics(LoopSampler& sampler) const override {
     AddGatewayMetrics(sampler, *gateway_, exports_volume_series_);
   }
@@ -74,6 +89,7 @@ class GatewayService final : public Service {
   ClusterClient& client_;
   GatewayOptions options_;
   bool exports_volume_series_;
+  std::optional<std::vector<SavedConnection>> saved_connections_;  // Until Start.
   GatewayAccessAgent access_agent_;
   std::unique_ptr<Gateway> gateway_;
 };
@@ -158,12 +174,26 @@ Status FormatNodeStore(const Config& config, const NodeServerArguments& argument
   return {};
 }
 
-Status RunGateway(const Config& config) {
+Status CheckGateway(const Config& config, const GatewayOptions& options) {
+  if (Status valid = ValidateGatewayOptions(options); !valid) return valid;
+  const Result<std::unique_ptr<ClusterClient>> client = CreateServerClient(Role::kGateway, config);
+  if (!client) return std::unexpected(client.error());
+  UringLoop& loop = (*client)->GetLoop();
+  if (Status joined = loop.RunTask((*client)->JoinCluster()); !joined) return joined;
+  GatewayAccessAgent access_agent(**client, options);
+  return loop.RunTask(access_agent.Start());
+}
+
+Status RunGateway(const Config& config, bool only_checks) {
   if (!config.gateway) return MakeMissingSectionError(config, "gateway");
+  if (only_checks) return CheckGateway(config, *config.gateway);
+  auto saved_connections = TakeSavedConnections();
+  if (!saved_connections) return std::unexpected(saved_connections.error());
   return RunServer(Role::kGateway, config.gateway->name, config, config.metrics.gateway_address,
                    [&](ClusterClient& client) {
                      return std::make_unique<GatewayService>(client, *config.gateway,
-                                                             config.metrics.exports_volume_series);
+                                                             config.metrics.exports_volume_series,
+                                                             std::move(*saved_connections));
                    });
 }
 
@@ -206,8 +236,12 @@ void AddServerCommands(CommandLine& command_line) {
   command_line.SetConfiguredAction(
       format, [arguments](const Config& config) { return FormatNodeStore(config, *arguments); });
 
+  CLI::App& gateway = *root.add_subcommand("gateway", "Export the volumes over NBD and vhost-user");
+  auto only_checks = std::make_shared<bool>(false);
+  gateway.add_flag("--check", *only_checks,
+                   "Only check the configuration, the certificate and the connection to etcd");
   command_line.SetConfiguredAction(
-      *root.add_subcommand("gateway", "Export the volumes over NBD and vhost-user"), RunGateway);
+      gateway, [only_checks](const Config& config) { return RunGateway(config, *only_checks); });
 
   CLI::App& controller =
       *root.add_subcommand("controller", "Keep every volume at three current replicas");

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kCatchUpPollInterval = 1ms;
 constexpr Duration kCatchUpProgressTimeout = 50ms;
 constexpr Duration kCatchUpTimeout = Export::kAttachRetryTimeout / 4;
+constexpr Duration kCatchUpTimeoutBeforeRestart = 5ms;  // Clients wait meanwhile.
+constexpr Duration kSavePollInterval = 500us;
 
 bool IsExclusiveWriter(ClientAccess access) { return access.is_exclusive && !access.is_read_only; }
 
@@ -149,6 +151,37 @@ void Export::UpdateLayout(const VolumeLayout& layout) {
 
 void Export::CloseConnections() {
   for (const Connection& entry : connections_) entry.connection->Close();
+}
+
+void Export::SaveConnections(std::function<void(SavedConnection)> on_saved) {
+  on_connection_saved_ = std::move(on_saved);
+  for (const Connection& entry : connections_) entry.connection->Suspend();
+  update_timer_.Defer();
+}
+
+void Export::SaveDrainedConnections() {
+  for (const Connection& entry : connections_) {
+    if (entry.connection->IsClosed()) continue;
+    if (!entry.connection->CanSave()) {
+      update_timer_.StartOrKeepEarlier(kSavePollInterval);
+      continue;
+    }
+    const std::optional<uint64_t> session_id = clients_.HasHolder() ? 0 : writer_->GetSessionId();
+    Result<SavedConnection> saved =
+        session_id ? entry.connection->Save()
+                   : MakeError(ErrorCode::kUnsupported, "its session began during a handover");
+    entry.connection->Close();
+    if (!saved) {
+      spdlog::info("volume {}: the restart closes a connection: {}", layout_.name,
+                   saved.error().message);
+      continue;
+    }
+    saved->session = {.volume_id = layout_.volume_id,
+                      .size_bytes = layout_.size_bytes,
+                      .plain_session_id = session_id.value_or(0),
+                      .is_read_only = entry.access.is_read_only};
+    on_connection_saved_(std::move(*saved));
+  }
 }
 
 void Export::Abort(const Error& error) {
@@ -290,6 +323,7 @@ void Export::CompleteHandles() {
     // A connection that was advertised as read-only stays so if the volume becomes writable.
     info.is_read_only |= handle.access.is_read_only || writer_->IsReadOnlyHolder();
     info.has_single_connection = handle.access.is_exclusive;
+    info.previous_plain_session_id = clients_.HasHolder() ? 0 : writer_->GetPreviousSessionId();
     handle.access.is_read_only = info.is_read_only;
     std::exchange(handle.on_attached, nullptr)(info);
   }
@@ -316,9 +350,11 @@ void Export::CancelAbandonedRequests() {
 void Export::Update() {
   ApplyLayout();
   if (views_) {
-    views_->restricted.SetLimitsSuspended(std::ranges::any_of(
-        connections_, &ExportConnection::IsInSwitchover, &Connection::connection));
+    views_->restricted.SetLimitsSuspended(
+        on_connection_saved_ || std::ranges::any_of(connections_, &ExportConnection::IsInSwitchover,
+                                                    &Connection::connection));
   }
+  if (on_connection_saved_) SaveDrainedConnections();
   CancelAbandonedRequests();
   if (views_) CompleteHandles();
   std::erase_if(connections_, [](const Connection& entry) {
@@ -362,8 +398,9 @@ bool Export::ShouldWaitForReplicas() {
   if (lag_entry_count < std::exchange(catch_up_->lag_entry_count, lag_entry_count)) {
     catch_up_->progress_time = now;
   }
+  const Duration timeout = on_connection_saved_ ? kCatchUpTimeoutBeforeRestart : kCatchUpTimeout;
   return lag_entry_count > 0 && now < catch_up_->progress_time + kCatchUpProgressTimeout &&
-         now < catch_up_->start_time + kCatchUpTimeout;
+         now < catch_up_->start_time + timeout;
 }
 
 void Export::StartConnections() {

@@ -105,6 +105,9 @@ class Export : private ExportConnection::Owner {
   void UpdateLayout(const VolumeLayout& layout);
   // Closes every connection. Their outstanding requests may still complete.
   void CloseConnections();
+  // Suspends every connection, and once its requests have completed passes it to `on_saved` and
+  // closes it. No connection may be added afterwards.
+  void SaveConnections(std::function<void(SavedConnection)> on_saved);
   // Destroys the writer, closes every connection without replies and fails the waiting handles.
   void Abort(const Error& error);
 
@@ -161,6 +164,7 @@ class Export : private ExportConnection::Owner {
   // Drops the queued requests of closed connections, which would keep the volume attached. Those of
   // a plain writer still run, because it may close its connection right after NBD_CMD_DISC.
   void CancelAbandonedRequests();
+  void SaveDrainedConnections();
   void Update();
   bool ShouldWaitForReplicas();
   void EndRecord();
@@ -176,7 +180,8 @@ class Export : private ExportConnection::Owner {
   std::shared_ptr<GuestRecord> guest_;  // Null unless the session is a VM's.
   bool is_awaiting_token_ = false;      // The writer serves the reads of an incoming VM unchecked.
   Callback<Status> on_guest_loaded_;    // Set while LoadGuest runs.
-  Callback<Status> on_attachment_ended_;  // Set while EndAttachment runs.
+  Callback<Status> on_attachment_ended_;                      // Set while EndAttachment runs.
+  std::function<void(SavedConnection)> on_connection_saved_;  // Set by SaveConnections.
   bool is_ending_record_ = false;
   absl::btree_map<uint64_t, Handle> handles_;
   ActivityMeter meter_;

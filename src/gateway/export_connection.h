@@ -10,6 +10,7 @@
 
 #include "gateway/activity_meter.h"
 #include "gateway/memory_budget.h"
+#include "gateway/saved_connection.h"
 #include "io/event_loop.h"
 #include "writer/volume.h"
 
@@ -87,6 +88,13 @@ class ExportConnection {
   virtual bool IsRevoked() const { return false; }
   // The volume's GetSize has increased. It is called on an open connection, started or not.
   virtual void OnSizeChanged() {}
+  // The next two are called on an open connection after Suspend. Save requires CanSave, and leaves
+  // SavedConnection::session to its caller, which closes the connection next.
+  virtual bool CanSave() const = 0;
+  virtual Result<SavedConnection> Save() = 0;
+
+  // The connection starts no further request.
+  void Suspend() { is_suspended_ = true; }
 
   void SetCloseNotifier(std::unique_ptr<CloseNotifier> notifier) {
     close_notifier_ = std::move(notifier);
@@ -119,6 +127,7 @@ class ExportConnection {
   Volume& GetVolume() const { return context_.volume; }
   EventLoop& GetLoop() const { return context_.loop; }
   Owner& GetOwner() const { return context_.owner; }
+  bool IsSuspended() const { return is_suspended_; }
   bool IsAtLimit(uint64_t unsent_bytes = 0) const {
     return GetOutstandingCount() >= kMaxOutstandingCount ||
            outstanding_memory_bytes_ + unsent_bytes >= kMaxBufferedBytes;
@@ -147,6 +156,7 @@ class ExportConnection {
   Context context_;
   std::unique_ptr<CloseNotifier> close_notifier_;  // May be null.
   bool is_closed_ = false;
+  bool is_suspended_ = false;
   std::vector<Request> requests_;
   std::vector<size_t> free_indexes_;
   uint64_t outstanding_memory_bytes_ = 0;

@@ -22,6 +22,8 @@ struct ExportInfo {
   bool is_read_only = false;
   bool has_single_connection = false;  // A new connection of the client closes the previous one.
   VolumeLayout layout;
+  // Of an attached export: 0 if its session has a holder, and else Writer::GetPreviousSessionId.
+  std::optional<uint64_t> previous_plain_session_id;
 };
 
 // What a VM that has lost its volume gets instead. See nbd::FencedResponder.

@@ -307,7 +307,11 @@ Task<> ExportRouter::CloseExports() {
     worker->Post([](ExportTable& table) { table.CloseConnections(); });
   }
   // Without a quorum, the retries of EndAttachment keep adding routes.
-  const TimePoint deadline = loop_.GetTime() + Export::kDrainTimeout + 1s;
+  co_await WaitUntilSessionsEnd(Export::kDrainTimeout + 1s);
+}
+
+Task<> ExportRouter::WaitUntilSessionsEnd(Duration timeout) {
+  const TimePoint deadline = loop_.GetTime() + timeout;
   while (!routes_.empty() && loop_.GetTime() < deadline) {
     co_await route_removed_.Wait(deadline - loop_.GetTime());
   }

@@ -74,6 +74,8 @@ class ExportRouter final : public ExportProvider {
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
   Task<> CloseExports();
+  // Resumes when every session has ended, or after `timeout`.
+  Task<> WaitUntilSessionsEnd(Duration timeout);
 
  private:
   class Handle;

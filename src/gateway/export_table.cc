@@ -35,6 +35,10 @@ void ExportTable::CloseConnections() {
   for (const auto& [key, entry] : entries_) entry.volume_export->CloseConnections();
 }
 
+void ExportTable::SaveConnections(const std::function<void(SavedConnection)>& on_saved) {
+  for (const auto& [key, entry] : entries_) entry.volume_export->SaveConnections(on_saved);
+}
+
 std::vector<ExportSample> ExportTable::SampleExports() const {
   std::vector<ExportSample> samples;
   samples.reserve(entries_.size());

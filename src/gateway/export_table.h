@@ -39,6 +39,8 @@ class ExportTable {
   // Returns null if there is no such export.
   Export* FindExport(const SessionKey& key);
   void CloseConnections();
+  // See Export::SaveConnections.
+  void SaveConnections(const std::function<void(SavedConnection)>& on_saved);
 
   std::vector<ExportSample> SampleExports() const;
   // The requests of the sessions that have ended.

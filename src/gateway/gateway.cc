@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -35,27 +36,14 @@ constexpr size_t kMaxThreadCount = 256;
 constexpr Duration kVmReportInterval = 500ms;
 constexpr Duration kClusterIdRetryDelay = 200ms;
 constexpr Duration kDenialRetryDelay = 500ms;
+// All clients wait for this long if one volume has outstanding requests and no quorum.
+constexpr Duration kSaveTimeout = 1s;
 
 // Unused threads cost nothing, but each loop has its own connections to the stores.
 size_t GetDefaultThreadCount() {
   constexpr size_t kCoresPerThread = 2;
   constexpr size_t kMaxDefaultThreadCount = 8;
   return std::clamp<size_t>(CountUsableCores() / kCoresPerThread, 1, kMaxDefaultThreadCount);
-}
-
-Status ValidateOptions(const GatewayOptions& options) {
-  if (Status valid = ValidateName("gateway", options.name); !valid) return valid;
-  if (options.thread_count > kMaxThreadCount) {
-    return MakeError(ErrorCode::kInvalidArgument, "thread count {} exceeds the maximum of {}",
-                     options.thread_count, kMaxThreadCount);
-  }
-  if (options.nbd_addresses.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "gateway '{}' has no NBD address", options.name);
-  }
-  for (const std::string& address : options.nbd_addresses) {
-    if (Status valid = nbd::ValidateListenAddress(address); !valid) return valid;
-  }
-  return {};
 }
 
 Task<Result<uint64_t>> WaitForClusterId(EventLoop& loop, KeyValueStore& store) {
@@ -100,9 +88,18 @@ Status CreateSocketDirectory(const std::string& nbd_address) {
   return MakeSystemError(errno, fmt::format("cannot create the directory of {}", nbd_address));
 }
 
+// In the unit of ProcessStart::ticks.
+uint64_t ReadTicksSinceBoot() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return (std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)) /
+         (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+}
+
 class ThreadedGateway final : public Gateway {
  public:
-  Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options) {
+  Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options,
+                          std::optional<std::vector<SavedConnection>> saved_connections) {
     const auto read_cluster_id = [&] { return WaitForClusterId(loop, store); };
     const Result<uint64_t> cluster_id = co_await RetryWhileDenied(loop, read_cluster_id);
     if (!cluster_id) co_return std::unexpected(cluster_id.error());
@@ -124,7 +121,12 @@ class ThreadedGateway final : public Gateway {
     const auto claim_name = [&] { return ClaimGatewayName(store, record_, own_process); };
     const Status claimed = co_await RetryWhileDenied(loop, claim_name);
     if (!claimed) co_return claimed;
-    if (Status started = StartRegistry(loop, options, *cluster_id); !started) co_return started;
+    ProcessStart start = processes_->GetGatewayStart();
+    // The previous executable may have served VMs that are younger than this process.
+    if (saved_connections) start.ticks = ReadTicksSinceBoot();
+    if (Status started = StartRegistry(loop, options, *cluster_id, start); !started) {
+      co_return started;
+    }
 
     const std::filesystem::path epoch_path =
         std::filesystem::path(options.state_directory) /
@@ -138,6 +140,7 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
+    if (saved_connections) ResumeConnections(std::move(*saved_connections));
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
       stalled_sessions_ = std::move(volumes);
@@ -148,14 +151,24 @@ class ThreadedGateway final : public Gateway {
     co_return Status();
   }
 
+  Task<std::vector<SavedConnection>> SaveConnections() override {
+    if (vhost_user_server_) saved_connections_ = vhost_user_server_->SaveDevices();
+    StopAccepting();
+    for (const auto& worker : workers_) {
+      worker->Post([this, &worker = *worker](ExportTable& table) {
+        table.SaveConnections([this, &worker](SavedConnection saved) {
+          worker.PostToRouter([this, saved = std::move(saved)]() mutable {
+            saved_connections_.push_back(std::move(saved));
+          });
+        });
+      });
+    }
+    co_await router_->WaitUntilSessionsEnd(kSaveTimeout);
+    co_return std::exchange(saved_connections_, {});
+  }
+
   Task<> Stop() override {
-    stall_monitor_.reset();
-    report_task_.CancelAll();
-    relay_server_.reset();
-    nbd_server_.reset();
-    vhost_user_sockets_.reset();
-    vhost_user_server_.reset();
-    registry_->ReleaseHandles();
+    StopAccepting();
     co_await router_->CloseExports();
     // When a host shuts down, its VMs exit just before the gateway.
     co_await registry_->WaitForLeavingDisks(Export::kAttachRetryTimeout);
@@ -167,7 +180,29 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
-  Status StartRegistry(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
+  void ResumeConnections(std::vector<SavedConnection> connections) {
+    spdlog::info("gateway {}: resuming {} connections", record_.name, connections.size());
+    for (SavedConnection& saved : connections) {
+      if (!saved.is_vhost_user) {
+        nbd_server_->ResumeConnection(std::move(saved));
+      } else if (vhost_user_server_) {
+        vhost_user_server_->ResumeDevice(std::move(saved));
+      }
+    }
+  }
+
+  void StopAccepting() {
+    stall_monitor_.reset();
+    report_task_.CancelAll();
+    relay_server_.reset();
+    nbd_server_.reset();
+    vhost_user_sockets_.reset();
+    vhost_user_server_.reset();
+    registry_->ReleaseHandles();
+  }
+
+  Status StartRegistry(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id,
+                       ProcessStart gateway_start) {
     if (::mkdir(options.state_directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return MakeSystemError(
           errno, fmt::format("cannot create state_directory '{}'", options.state_directory));
@@ -176,9 +211,9 @@ class ThreadedGateway final : public Gateway {
     const std::string suffix = fmt::format("{:016x}-{}", cluster_id, options.name);
     VmRegistry::Options registry_options{.directory = state_directory / ("processes-" + suffix),
                                          .gateway_name = options.name};
-    Result<ProcessDirectory> content = OpenProcessDirectory(
-        loop, registry_options.directory, state_directory / fmt::format("vms-{}.json", suffix),
-        processes_->GetGatewayStart());
+    Result<ProcessDirectory> content =
+        OpenProcessDirectory(loop, registry_options.directory,
+                             state_directory / fmt::format("vms-{}.json", suffix), gateway_start);
     if (!content) return std::unexpected(std::move(content.error()));
     if (ListenForRelay(loop, options)) {
       registry_options.relay_directory = options.relay_directory;
@@ -298,18 +333,35 @@ class ThreadedGateway final : public Gateway {
   std::optional<Registration> registration_;
   std::optional<StallMonitor> stall_monitor_;
   std::vector<StalledVolume> stalled_sessions_;
+  std::vector<SavedConnection> saved_connections_;  // While SaveConnections runs.
   TaskGroup report_task_;
 };
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(UringLoop& loop,
-                                                      KeyValueStore& key_value_store,
-                                                      GatewayOptions options) {
-  Status status = ValidateOptions(options);
+Status ValidateGatewayOptions(const GatewayOptions& options) {
+  if (Status valid = ValidateName("gateway", options.name); !valid) return valid;
+  if (options.thread_count > kMaxThreadCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "thread count {} exceeds the maximum of {}",
+                     options.thread_count, kMaxThreadCount);
+  }
+  if (options.nbd_addresses.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "gateway '{}' has no NBD address", options.name);
+  }
+  for (const std::string& address : options.nbd_addresses) {
+    if (Status valid = nbd::ValidateListenAddress(address); !valid) return valid;
+  }
+  return {};
+}
+
+Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(
+    UringLoop& loop, KeyValueStore& key_value_store, GatewayOptions options,
+    std::optional<std::vector<SavedConnection>> saved_connections) {
+  Status status = ValidateGatewayOptions(options);
   if (!status) co_return std::unexpected(std::move(status.error()));
   auto gateway = std::make_unique<ThreadedGateway>();
-  status = co_await gateway->Initialize(loop, key_value_store, std::move(options));
+  status = co_await gateway->Initialize(loop, key_value_store, std::move(options),
+                                        std::move(saved_connections));
   if (!status) co_return std::unexpected(std::move(status.error()));
   co_return std::move(gateway);
 }

@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
+#include "gateway/saved_connection.h"
 #include "io/uring_loop.h"
 #include "metadata/key_value_store.h"
 
@@ -30,15 +32,18 @@ struct GatewayOptions {
   bool connection_per_volume = false;
 };
 
+Status ValidateGatewayOptions(const GatewayOptions& options);
+
 // Exports the cluster's volumes to the clients on this host. Connections are accepted and
 // negotiated on the caller's loop, and served on the gateway's own threads.
 class Gateway {
  public:
   // Listens on `options.nbd_addresses` and registers the gateway. `key_value_store` belongs to
   // `loop`, and both outlive the gateway. It waits for as long as the store is unavailable.
-  static Task<Result<std::unique_ptr<Gateway>>> Start(UringLoop& loop,
-                                                      KeyValueStore& key_value_store,
-                                                      GatewayOptions options);
+  // `saved_connections` is the result of SaveConnections if the process has restarted in place.
+  static Task<Result<std::unique_ptr<Gateway>>> Start(
+      UringLoop& loop, KeyValueStore& key_value_store, GatewayOptions options,
+      std::optional<std::vector<SavedConnection>> saved_connections = std::nullopt);
 
   // Closes all connections at once, releases all volumes and joins the threads. No acknowledged
   // write is lost, so Stop is optional.
@@ -47,6 +52,9 @@ class Gateway {
   // Stops listening, closes the connections, and releases each volume when its outstanding
   // requests have completed or a bounded time has passed.
   virtual Task<> Stop() = 0;
+  // Stops listening and taking requests, and returns the connections whose requests complete within
+  // a bounded time. Only Stop or the replacement of the executable may follow.
+  virtual Task<std::vector<SavedConnection>> SaveConnections() = 0;
 
   virtual const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const = 0;
 };

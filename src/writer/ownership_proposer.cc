@@ -90,6 +90,9 @@ Result<Attacher::Plan> OwnershipProposer::DecideFromProbes(bool has_quorum) {
 Result<Attacher::Plan> OwnershipProposer::DecideFromPromises(uint64_t last_session_id,
                                                              uint64_t epoch) {
   OwnershipState state{.last_session_id = last_session_id};
+  if (!session_.has_attached && last_session_id != 0 && last_session_id != session_.id) {
+    previous_session_id_ = last_session_id;
+  }
   proof_ = {};
   for (const auto& member : members_) {
     if (!member->HasPromised()) continue;

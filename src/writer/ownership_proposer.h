@@ -25,6 +25,8 @@ class OwnershipProposer final : public Attacher::Policy {
   // Returns the decision of the last committed epoch, or the one that needed no epoch.
   const OwnershipDecision& GetDecision() const { return decision_; }
   RefusalReason GetRefusalReason() const { return refusal_reason_; }
+  // The last client session before this one's first epoch, if there was one.
+  std::optional<uint64_t> GetPreviousSessionId() const { return previous_session_id_; }
   // Whether the last committed epoch accepts writes.
   bool MayWrite() const { return session_.own_version.has_value(); }
   // The following two describe the last DecideFromPromises.
@@ -59,6 +61,7 @@ class OwnershipProposer final : public Attacher::Policy {
   std::move_only_function<bool(const VmIdentity&)> is_vm_gone_;
   OwnershipSession session_;
   bool generates_versions_;  // It writes or fences, and has no guest that must save a version.
+  std::optional<uint64_t> previous_session_id_;
   OwnershipRecord probed_record_;
   OwnershipDecision proposal_;
   OwnershipProof proof_;  // Of the record that `proposal_` derives from.

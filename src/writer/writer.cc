@@ -89,6 +89,12 @@ class ByteWriter final : public DirectWriter {
   RefusalReason GetRefusalReason() const override {
     return replicator_.GetOwnership().GetRefusalReason();
   }
+  std::optional<uint64_t> GetSessionId() const override {
+    return replicator_.GetOwnership().GetSessionId();
+  }
+  std::optional<uint64_t> GetPreviousSessionId() const override {
+    return replicator_.GetOwnership().GetPreviousSessionId();
+  }
   const OwnershipDecision& GetDecision() const override {
     return replicator_.GetOwnership().GetDecision();
   }

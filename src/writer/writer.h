@@ -84,6 +84,11 @@ class Writer : public Volume {
   // The reason for the error that on_stopped has reported.
   virtual RefusalReason GetRefusalReason() const = 0;
 
+  // The session's id and that of the client session before it, which are never 0. Valid after
+  // on_attached. Both return nothing if the session can serve requests without an epoch.
+  virtual std::optional<uint64_t> GetSessionId() const { return std::nullopt; }
+  virtual std::optional<uint64_t> GetPreviousSessionId() const { return std::nullopt; }
+
   // Whether the record names the session's holder as read-only. Valid after on_attached.
   virtual bool IsReadOnlyHolder() const { return false; }
 

@@ -226,6 +226,19 @@ def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(
 
 
 @pytest.mark.parametrize("unit_settings", ["packaged"])
+def test_reload_keeps_the_connection_of_a_vm(new_cluster, hypervisor, vm_host):
+    guest = vm_host.boot_guest(hypervisor.get_attach_arguments("volume0", "vhost-user"), FIRST_PID)
+    write_sector(guest, "before")
+    hypervisor.run("systemctl", "reload", GATEWAY_UNIT)
+    new_cluster.wait_until(lambda: "resuming 1 connections" in new_cluster.read_log("gateway0"),
+                           "the gateway has restarted")
+    assert read_sector(guest) == "before"
+    write_sector(guest, "after")
+    guest.assert_no_io_errors()
+    hypervisor.run("systemctl", "is-active", GATEWAY_UNIT)
+
+
+@pytest.mark.parametrize("unit_settings", ["packaged"])
 def test_qemu_with_the_nbd_arguments_of_release_0_1_is_a_vm(hypervisor, vm_host, qemu_version):
     arguments = [re.sub(r"export=[^,]*", "export=volume0", argument)
                  for argument in hypervisor.get_attach_arguments("volume0", "nbd")]

@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/codec.h"
+#include "gateway/nbd/saved_state.h"
 #include "io/tls/revocation.h"
+#include "io/uring_loop.h"
 
 namespace walbd::nbd {
 namespace {
@@ -49,9 +52,11 @@ std::optional<uint16_t> GetPermittedFlags(Command command, Features features) {
 
 }  // namespace
 
-Connection::Connection(const Context& context, std::unique_ptr<Stream> stream, Features features)
+Connection::Connection(const Context& context, std::unique_ptr<Stream> stream,
+                       std::string export_name, Features features)
     : ExportConnection(context),
       stream_(std::move(stream)),
+      export_name_(std::move(export_name)),
       features_(features),
       tls_peer_(stream_->GetTlsPeer()),
       pause_timer_(context.loop, [this] { OnPauseTimer(); }),
@@ -94,6 +99,28 @@ bool Connection::IsDraining() const {
 
 bool Connection::IsRevoked() const { return tls_peer_ && tls::IsRevokedInProcess(*tls_peer_); }
 
+// A connection that is disconnecting closes by itself.
+bool Connection::CanSave() const {
+  return GetOutstandingCount() == 0 && !split_request_ && state_ != State::kDisconnecting;
+}
+
+// Only a Unix socket shows at once that its client has closed it, which the order of writes across
+// a reconnect relies on.
+Result<SavedConnection> Connection::Save() {
+  if (!stream_->IsUnixSocket() || tls_peer_) {
+    return MakeError(ErrorCode::kUnsupported, "it uses TCP or TLS");
+  }
+  Result<DetachedStream> detached =
+      dynamic_cast<UringLoop&>(GetLoop()).DetachStream(std::move(stream_));
+  if (!detached) return std::unexpected(std::move(detached.error()));
+  SavedConnection saved{
+      .export_name = export_name_,
+      .front_end_state = Encode(SavedNbdState{features_, std::move(detached->unconsumed_bytes),
+                                           std::move(detached->unsent_bytes)})};
+  saved.descriptors.push_back(std::move(detached->socket));
+  return saved;
+}
+
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
   bool must_check_peer = possibly_stale_bytes_ > 0;
   size_t position = 0;
@@ -107,7 +134,7 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
       required_bytes = header_size;
       break;
     }
-    if (IsAtLimit(stream_->GetQueuedBytes())) {
+    if (IsAtLimit(stream_->GetQueuedBytes()) || IsHeldBySuspension()) {
       PauseReceive(State::kThrottled);
       break;
     }
@@ -460,6 +487,7 @@ void Connection::OnPauseTimer() {
   if (state_ == State::kWaitingForMemory && GetChargedBytes() < charged_bytes_at_pause_) {
     state_ = State::kThrottled;
   }
+  if (state_ == State::kThrottled && IsHeldBySuspension()) return;
   if (state_ == State::kThrottled && !IsAtLimit(stream_->GetQueuedBytes())) {
     state_ = State::kReceiving;
     stream_->SetReceivePaused(false);

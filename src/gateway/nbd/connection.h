@@ -18,7 +18,8 @@ namespace walbd::nbd {
 class Connection final : public ExportConnection, private StreamHandler {
  public:
   // Receiving on `stream` is paused or has not started.
-  Connection(const Context& context, std::unique_ptr<Stream> stream, Features features);
+  Connection(const Context& context, std::unique_ptr<Stream> stream, std::string export_name,
+             Features features);
 
   void Start() override;
   bool HasPeerClosed() const override { return stream_->HasPeerClosed(); }
@@ -27,6 +28,8 @@ class Connection final : public ExportConnection, private StreamHandler {
   bool PollPeerProbe() override { return IsClosed() || !is_probe_needed_ || stream_->PollProbe(); }
   bool IsDraining() const override;
   bool IsRevoked() const override;
+  bool CanSave() const override;
+  Result<SavedConnection> Save() override;
 
  private:
   struct Header {
@@ -57,7 +60,7 @@ class Connection final : public ExportConnection, private StreamHandler {
 
   enum class State : uint8_t {
     kReceiving,
-    kThrottled,          // Paused until IsAtLimit is false.
+    kThrottled,          // Paused until IsAtLimit and IsHeldBySuspension are false.
     kWaitingForMemory,   // Paused until GetChargedBytes has decreased.
     kProbingPeer,        // Paused until a reply has been sent. See OnConnectionAdded.
     kProbingRemotePeer,  // Paused until the stream's probe has finished.
@@ -69,6 +72,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   void OnClosed(const Error& error) override;
   void CloseTransport() override;
 
+  bool IsHeldBySuspension() const { return IsSuspended() && !split_request_; }
   // Closes the connection and returns nothing if the header is malformed.
   std::optional<Header> ParseHeader(ByteSpan bytes);
   // The bytes that the request holds or will return.
@@ -106,6 +110,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   void PollHangUp();
 
   std::unique_ptr<Stream> stream_;  // Null once closed.
+  const std::string export_name_;
   const Features features_;
   const std::optional<PeerIdentity> tls_peer_;
   bool is_started_ = false;

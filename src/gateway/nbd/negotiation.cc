@@ -18,11 +18,12 @@ constexpr AuthenticationOptions kAuthentication = {
 }  // namespace
 
 Negotiation::Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
-                         bool requires_tls, Callback<> on_finished)
+                         Resumer& resumer, bool requires_tls, Callback<> on_finished)
     : loop_(loop),
       stream_(std::move(stream)),
       process_id_(stream_->GetPeerProcessId()),
       provider_(provider),
+      resumer_(resumer),
       on_finished_(std::move(on_finished)),
       awaits_tls_(requires_tls),
       timeout_timer_(loop, [this] { OnTimeout(); }),
@@ -252,6 +253,7 @@ void Negotiation::HandleMetaContext(const Buffer& data) {
 
 Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
   const ExportClient client{name, process_id_};
+  co_await resumer_.WaitForSavedConnections(name);
   Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(client);
   if (!handle) {
     const std::optional<FencedExport> fenced = provider_.AdmitFencedVm(client);
@@ -267,6 +269,7 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
     co_return fenced->info;
   }
   features_.has_allocation_context = allocation_context_export_name_ == name;
+  export_name_ = std::move(name);
   handle_ = std::move(*handle);
   co_return handle_->GetInfo();
 }
@@ -318,11 +321,11 @@ void Negotiation::ScheduleFinish() {
 
 void Negotiation::Finish() {
   if (handle_) {
-    handle_->Serve(std::move(stream_),
-                   [features = features_](const ExportConnection::Context& context,
-                                          std::unique_ptr<Stream> stream) {
-                     return std::make_unique<Connection>(context, std::move(stream), features);
-                   });
+    handle_->Serve(std::move(stream_), [name = export_name_, features = features_](
+                                           const ExportConnection::Context& context,
+                                           std::unique_ptr<Stream> stream) {
+      return std::make_unique<Connection>(context, std::move(stream), name, features);
+    });
   }
   std::exchange(on_finished_, nullptr)();
 }

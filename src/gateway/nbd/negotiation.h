@@ -10,6 +10,7 @@
 #include "gateway/export_provider.h"
 #include "gateway/nbd/fenced_responder.h"
 #include "gateway/nbd/protocol.h"
+#include "gateway/nbd/resumer.h"
 #include "io/event_loop.h"
 
 namespace walbd::nbd {
@@ -26,7 +27,7 @@ class Negotiation : private StreamHandler {
   // With `requires_tls`, the client must start TLS first, within one kClientTimeout.
   // `on_finished` runs from the event loop, and destroys the negotiation.
   Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
-              bool requires_tls, Callback<> on_finished);
+              Resumer& resumer, bool requires_tls, Callback<> on_finished);
 
   bool AwaitsTls() const { return awaits_tls_; }
 
@@ -68,6 +69,7 @@ class Negotiation : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   const uint32_t process_id_;  // Of the client.
   ExportProvider& provider_;
+  Resumer& resumer_;
   Callback<> on_finished_;
   bool awaits_tls_;  // TLS is required and has not started.
   bool has_tls_ = false;
@@ -76,6 +78,7 @@ class Negotiation : private StreamHandler {
   Option option_{};  // The last one received.
   Features features_;
   std::optional<std::string> allocation_context_export_name_;
+  std::string export_name_;  // Of `handle_`.
   std::unique_ptr<ExportHandle> handle_;
   std::optional<FencedResponder> fenced_responder_;  // Handles the stream in place of an export.
   Timer timeout_timer_;

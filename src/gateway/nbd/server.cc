@@ -19,7 +19,7 @@ Status Server::Listen(const std::string& address) {
 void Server::Accept(bool requires_tls, std::unique_ptr<Stream> stream) {
   const uint64_t id = next_negotiation_id_++;
   negotiations_.emplace(
-      id, std::make_unique<Negotiation>(loop_, std::move(stream), provider_, requires_tls,
+      id, std::make_unique<Negotiation>(loop_, std::move(stream), provider_, resumer_, requires_tls,
                                         [this, id] { negotiations_.erase(id); }));
   if (requires_tls) recent_remote_ids_.push_back(id);
   if (recent_remote_ids_.size() <= kMaxAwaitingTlsCount) return;

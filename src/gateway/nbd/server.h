@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/export_provider.h"
@@ -28,12 +29,15 @@ class Server {
 
   // Fails unless `address` passes ValidateListenAddress and is free.
   Status Listen(const std::string& address);
+  // See Resumer. It must precede the first iteration of the loop after Listen.
+  void ResumeConnection(SavedConnection saved) { resumer_.ResumeConnection(std::move(saved)); }
 
  private:
   void Accept(bool requires_tls, std::unique_ptr<Stream> stream);
 
   EventLoop& loop_;
   ExportProvider& provider_;
+  Resumer resumer_{loop_, provider_};
   uint64_t next_negotiation_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<Negotiation>> negotiations_;
   std::deque<uint64_t> recent_remote_ids_;  // Of the last negotiations that required TLS.

@@ -41,6 +41,8 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnConnectionAdded() override {}  // CloseIfPeerClosed is exact on a Unix socket.
   bool IsInSwitchover() const override { return is_in_switchover_ && !IsClosed(); }
   void OnSizeChanged() override;
+  bool CanSave() const override { return GetDevice().CanSave(); }
+  Result<SavedConnection> Save() override { return GetDevice().Save(); }
 
  private:
   // A large request goes to the volume one part at a time, which bounds its memory.
@@ -69,8 +71,8 @@ class Connection final : public ExportConnection, private PolledSource {
   void UpdateSwitchover();
 
   bool MayFetchRequests() const {
-    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0 &&
-           unpublished_writes_.GetCount() < kMaxOutstandingCount &&
+    return !IsAtLimit() && !IsSuspended() && waiting_requests_.empty() &&
+           split_request_count_ == 0 && unpublished_writes_.GetCount() < kMaxOutstandingCount &&
            (held_writes_.empty() || !held_writes_.back().is_recovered);
   }
   void FetchRequest(size_t queue_index);

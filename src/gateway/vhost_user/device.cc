@@ -46,6 +46,7 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
 Device::Device(FileDescriptor socket, const ExportName& export_name,
                std::unique_ptr<DeviceRecord> record)
     : socket_(std::move(socket)),
+      export_name_(export_name.Format()),
       volume_name_(export_name.volume_name),
       info_{.is_read_only = export_name.IsReadOnly()},
       record_(std::move(record)) {}
@@ -141,6 +142,9 @@ Status Device::HandleMessage(Message& message) {
   Status status = ValidateMessage(message);
   if (status)
     status = IsQueueMessage(type) ? HandleQueueMessage(message) : HandleDeviceMessage(message);
+  if (status && (type == RequestType::kSetMemoryTable || type == RequestType::kSetInflightRegion)) {
+    mapping_messages_[type] = {message.header, message.payload, std::move(message.descriptors)};
+  }
   // The flag counts even if REPLY_ACK was not negotiated on this connection. QEMU 7.2 reconnects a
   // device whose guest is stopped, such as a migration's destination, without negotiating again.
   if ((message.header.flags & kFlagNeedsReply) != 0 && !HasExplicitReply(type)) {

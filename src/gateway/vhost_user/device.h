@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -77,6 +78,15 @@ class Device {
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.
   void UpdateSize(uint64_t size_bytes);
 
+  // False while a message or a request is in progress.
+  bool CanSave() const;
+  // Requires CanSave. The result has duplicates of the device's file descriptors. The device must
+  // handle no further message or request.
+  Result<SavedConnection> Save() const;
+  // Precedes all other calls on a device that has taken the socket of `saved`. After an error the
+  // device can only be destroyed.
+  Status Restore(SavedConnection& saved);
+
   const MessageSocket& GetSocket() const { return socket_; }
   const std::optional<MessageSocket>& GetBackendChannel() const { return backend_channel_; }
   const std::string& GetVolumeName() const { return volume_name_; }
@@ -86,6 +96,8 @@ class Device {
   std::span<Queue> GetQueues() { return queues_; }
 
  private:
+  // Calls `visit` with the members that Save encodes as they are. Their list must not change.
+  static auto VisitSavedFields(auto& self, auto visit);
   // Handles messages in order, up to one that must wait.
   Status HandleQueuedMessages();
   bool MustWait(const Message& message);
@@ -120,7 +132,10 @@ class Device {
   MessageSocket socket_;
   std::optional<MessageSocket> backend_channel_;
   std::deque<Message> messages_;
+  // The last message of each type that has mapped files. Save needs their descriptors.
+  std::map<RequestType, Message> mapping_messages_;
 
+  const std::string export_name_;
   const std::string volume_name_;
   ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;

@@ -38,6 +38,7 @@ class GuestMemory {
   // Disabling discards the log.
   void SetLoggingEnabled(bool is_enabled);
   bool IsLoggingEnabled() const { return is_logging_enabled_; }
+  bool HasLog() const { return log_ != nullptr; }
   bool IsLogMissing() const { return is_logging_enabled_ && !log_; }
   // Records that the range has been written.
   void MarkDirty(uint64_t address, uint64_t size) {

@@ -40,6 +40,7 @@ class MessageSocket {
 
   int GetDescriptor() const { return socket_.Get(); }
   bool HasPeerClosed() const;
+  bool HasPartialMessage() const { return received_size_ > 0; }
 
   // Returns nothing until a whole message has arrived. Fails with kUnavailable once the peer has
   // closed the socket.

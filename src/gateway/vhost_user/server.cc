@@ -32,18 +32,20 @@ constexpr Duration kWarningInterval = 10s;
 // closes during the handshake (journal/vhost-user.md).
 class Server::Session {
  public:
-  Session(Server& server, uint64_t id, ExportClient client, FileDescriptor socket,
-          std::unique_ptr<DeviceRecord> record)
+  Session(Server& server, uint64_t id, ExportClient client, std::unique_ptr<Device> device)
       : server_(server),
         name_(ExportName::Parse(client.export_name).value()),
         client_(std::move(client)),
         attaches_while_stopped_(server.provider_.AttachesWhileStopped(client_)),
-        device_(std::make_unique<Device>(std::move(socket), name_, std::move(record))),
+        device_(std::move(device)),
         handshake_timer_(server.loop_, [this] { HandleMessages(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
     handshake_timer_.Start(kLookupTimeout);
     lookup_task_.Spawn(LookUpVolume());
   }
+
+  // Returns null while the device is attached.
+  const Device* GetDevice() const { return device_.get(); }
 
  private:
   // Polls the export's size and access until LendDevice first runs.
@@ -224,12 +226,43 @@ Server::Server(UringLoop& loop, ExportProvider& provider) : loop_(loop), provide
 Server::~Server() = default;
 
 void Server::AddFrontEnd(const std::string& export_name, FileDescriptor socket) {
+  const Status added = AddSession(export_name, std::move(socket), nullptr);
+  if (!added) LogDisconnection(export_name, added.error());
+}
+
+void Server::ResumeDevice(SavedConnection saved) {
+  const Status added =
+      saved.descriptors.empty()
+          ? MakeError(ErrorCode::kCorruption, "its saved state has no socket")
+          : AddSession(saved.export_name, std::move(saved.descriptors.front()), &saved);
+  loop_.CountEvent(added ? "vhost_user.device_resumed" : "vhost_user.resumption_failed");
+  if (!added) LogDisconnection(saved.export_name, added.error());
+}
+
+std::vector<SavedConnection> Server::SaveDevices() const {
+  std::vector<SavedConnection> devices;
+  for (const auto& [id, session] : sessions_) {
+    const Device* device = session->GetDevice();
+    if (device == nullptr || !device->CanSave()) continue;
+    if (Result<SavedConnection> saved = device->Save()) devices.push_back(std::move(*saved));
+  }
+  return devices;
+}
+
+Status Server::AddSession(const std::string& export_name, FileDescriptor socket,
+                          SavedConnection* saved) {
+  const Result<ExportName> name = ExportName::Parse(export_name);
+  if (!name) return std::unexpected(name.error());
   const ExportClient client{export_name, GetPeerProcessId(socket), /*is_vhost_user=*/true};
   Result<std::unique_ptr<DeviceRecord>> record = provider_.OpenDeviceRecord(client);
-  if (!record) return LogDisconnection(export_name, record.error());
+  if (!record) return std::unexpected(std::move(record.error()));
+  auto device = std::make_unique<Device>(std::move(socket), *name, std::move(*record));
+  if (Status restored = saved != nullptr ? device->Restore(*saved) : Status(); !restored) {
+    return restored;
+  }
   const uint64_t id = next_session_id_++;
-  sessions_.emplace(
-      id, std::make_unique<Session>(*this, id, client, std::move(socket), std::move(*record)));
+  sessions_.emplace(id, std::make_unique<Session>(*this, id, client, std::move(device)));
+  return {};
 }
 
 }  // namespace walbd::vhost_user

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "gateway/export_provider.h"
 #include "io/file_descriptor.h"
@@ -29,9 +30,16 @@ class Server {
 
   // `socket` is a front end's connection. It is limited to `export_name`, which is valid.
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
+  // Continues a device that the gateway's previous executable has saved.
+  void ResumeDevice(SavedConnection saved);
+  // Returns the devices that are not attached and can be saved. The server must be destroyed next.
+  std::vector<SavedConnection> SaveDevices() const;
 
  private:
   class Session;
+
+  // `saved` may be null.
+  Status AddSession(const std::string& export_name, FileDescriptor socket, SavedConnection* saved);
 
   UringLoop& loop_;
   ExportProvider& provider_;

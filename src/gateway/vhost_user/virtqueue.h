@@ -66,6 +66,9 @@ class Virtqueue {
   uint16_t GetUsedIndex() const { return published_index_; }
   // Makes the completions visible. Returns whether the guest asked for an interrupt.
   bool Publish();
+  // Whether a request has been fetched and not published.
+  bool HasFetchedRequests() const { return fetched_count_ > 0; }
+  uint16_t GetNextAvailableIndex() const { return next_available_index_; }
   // True if every request that this or a previous back end fetched has been published.
   bool IsDrained() const { return fetched_count_ == 0 && !HasRecoveredRequests(); }
 

@@ -1,0 +1,75 @@
+#include "gateway/saved_connection.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+
+#include "base/codec.h"
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+// By connection.
+using DescriptorNumbers = std::vector<std::vector<int32_t>>;
+
+// One call of `transfer`, which is pread or pwrite, moves at most 2 GiB.
+bool TransferWholeFile(auto transfer, const FileDescriptor& file, std::span<uint8_t> bytes) {
+  for (size_t offset = 0; offset < bytes.size();) {
+    const ssize_t size =
+        transfer(file.Get(), &bytes[offset], bytes.size() - offset, static_cast<off_t>(offset));
+    if (size <= 0) return false;
+    offset += size;
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<FileDescriptor> WriteSavedConnections(std::span<const SavedConnection> connections) {
+  // Libraries open some descriptors without the flag. Linux has this call since 5.11.
+  ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
+  DescriptorNumbers numbers;
+  for (const SavedConnection& connection : connections) {
+    numbers.emplace_back();
+    for (const FileDescriptor& descriptor : connection.descriptors) {
+      ::fcntl(descriptor.Get(), F_SETFD, 0);
+      numbers.back().push_back(descriptor.Get());
+    }
+  }
+  std::vector<uint8_t> bytes = Encode(connections, numbers);
+  FileDescriptor file(::memfd_create("walbd-connections", 0));
+  if (!file.IsValid() || !TransferWholeFile(::pwrite, file, bytes)) {
+    return MakeSystemError(errno, "cannot save the client connections");
+  }
+  return file;
+}
+
+Result<std::vector<SavedConnection>> ReadSavedConnections(const FileDescriptor& file) {
+  struct stat status{};
+  const bool has_size = ::fstat(file.Get(), &status) == 0;
+  std::vector<uint8_t> bytes(status.st_size);
+  if (!has_size || !TransferWholeFile(::pread, file, bytes)) {
+    return MakeSystemError(errno, "cannot read the saved client connections");
+  }
+  std::vector<SavedConnection> connections;
+  DescriptorNumbers numbers;
+  if (!Decode(bytes, connections, numbers) || connections.size() != numbers.size()) {
+    return MakeError(ErrorCode::kCorruption, "the saved client connections are malformed");
+  }
+  for (size_t index = 0; index < connections.size(); ++index) {
+    for (const int32_t number : numbers[index]) {
+      if (::fcntl(number, F_SETFD, FD_CLOEXEC) != 0) {
+        return MakeSystemError(errno, fmt::format("cannot use saved file descriptor {}", number));
+      }
+      connections[index].descriptors.emplace_back(number);
+    }
+  }
+  return connections;
+}
+
+}  // namespace walbd
