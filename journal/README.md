@@ -15,6 +15,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 
 - [The journal's format](journal-format.md)
 - [Telling a torn journal batch from a damaged one](journal-stamps.md)
+- [Shards on disk](shard-format.md)
 - [Where block checksums are kept](checksums.md)
 - [The order of flushing](flush-order.md)
 - [Why uncommitted entries are spilled](spill.md)

@@ -30,6 +30,8 @@ target_link_libraries(controller_test PRIVATE walbd_admin)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/v1/store.tar.xz
      DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/v1)
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/v3-splittable/store.tar.xz
+     DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/v3-splittable)
 foreach(fixture v1 v2 v3 v3-crashed v3-stopped)
   file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/${fixture}/cluster.tar.xz
        DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/${fixture} PATTERNS node0/store0.img)

@@ -23,11 +23,19 @@ struct ReplicaContent {
   bool operator==(const ReplicaContent&) const = default;
 };
 
-class StoreConversionTest : public testing::TestWithParam<std::string> {
+struct FixtureStore {
+  const char* path = nullptr;
+  uint64_t device_size = 256 * kMiB;
+  uint32_t shard_count = 1;  // After the conversion.
+};
+
+void PrintTo(const FixtureStore& store, std::ostream* output) { *output << store.path; }
+
+class StoreConversionTest : public testing::TestWithParam<FixtureStore> {
  protected:
   std::map<uint64_t, ReplicaContent> ReadContent() {
     std::map<uint64_t, ReplicaContent> contents;
-    for (ReplicaLog* log : harness_.store->GetReplicas()) {
+    for (ReplicaLog* log : harness_.GetReplicas()) {
       ReplicaContent& content = contents[log->GetReplicaId()];
       content = {log->IsSuspect(),
                  log->GetCommitSeq(),
@@ -59,7 +67,7 @@ class StoreConversionTest : public testing::TestWithParam<std::string> {
     return is_done;
   }
 
-  StoreHarness harness_;
+  StoreHarness harness_{{.device_size = GetParam().device_size}};
   uint64_t write_count_ = 0;
 
  private:
@@ -75,7 +83,7 @@ class StoreConversionTest : public testing::TestWithParam<std::string> {
 
 TEST_P(StoreConversionTest, PowerCutAtAnyWriteLosesNothing) {
   harness_.Kill();
-  ASSERT_NO_FATAL_FAILURE(LoadFixtureImage(harness_.disk, GetParam()));
+  ASSERT_NO_FATAL_FAILURE(LoadFixtureImage(harness_.disk, GetParam().path));
   const sim::DiskImage original_image = harness_.disk.TakeSnapshot();
   harness_.disk.GetOptions().get_extra_delay = [this](sim::DiskOperation operation, auto...) {
     if (operation != sim::DiskOperation::kRead) ++write_count_;
@@ -85,6 +93,7 @@ TEST_P(StoreConversionTest, PowerCutAtAnyWriteLosesNothing) {
   const std::map<uint64_t, ReplicaContent> expected_content = ReadContent();
   ASSERT_GE(expected_content.size(), 2);
 
+  harness_.store_options.max_shard_count = kMaxShardCount;
   uint64_t max_write_count = 0;
   for (bool is_done = false; !is_done; ++max_write_count) {
     harness_.Kill();
@@ -92,16 +101,20 @@ TEST_P(StoreConversionTest, PowerCutAtAnyWriteLosesNothing) {
     is_done = ConvertUntilPowerCut(max_write_count);
     harness_.Restart();
     EXPECT_EQ(harness_.store->GetFormatVersion(), kFormatVersion);
+    EXPECT_EQ(harness_.GetShardCount(), GetParam().shard_count);
     ASSERT_TRUE(ReadContent() == expected_content) << "cut at write " << max_write_count;
   }
   EXPECT_GT(max_write_count, 4);  // Both superblocks, the boot record and the close.
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixtures, StoreConversionTest,
-                         testing::Values("v1/store.img", "v1/node0/store0.img",
-                                         "v2/node0/store0.img", "v3/node0/store0.img",
-                                         "v3-crashed/node0/store0.img",
-                                         "v3-stopped/node0/store0.img"));
+                         testing::Values(FixtureStore{"v1/store.img"},
+                                         FixtureStore{"v1/node0/store0.img"},
+                                         FixtureStore{"v2/node0/store0.img"},
+                                         FixtureStore{"v3/node0/store0.img"},
+                                         FixtureStore{"v3-crashed/node0/store0.img"},
+                                         FixtureStore{"v3-stopped/node0/store0.img"},
+                                         FixtureStore{"v3-splittable/store0.img", kGiB, 2}));
 
 }  // namespace
 }  // namespace walbd
