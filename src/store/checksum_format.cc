@@ -91,6 +91,15 @@ DeltaPage::ExtentSet DeltaPage::GetLostExtents() const {
   return extents;
 }
 
+DeltaPage::ExtentSet DeltaPage::GetExtentsWithEntries() const {
+  ExtentSet extents;
+  for (size_t index = 0; index < kSectorCount; ++index) {
+    for (const Entry& entry : sectors_[index].entries)
+      extents.set(index * kSectorExtents + entry.block / kExtentBlocks);
+  }
+  return extents;
+}
+
 void DeltaPage::ApplyTo(uint32_t extent, ExtentChecksums& checksums) const {
   const size_t slot = extent % kGroupExtents;
   if (GetLostExtents()[slot]) checksums.fill(superblock_.GetUnknownChecksum());

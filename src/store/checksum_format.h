@@ -43,6 +43,7 @@ class DeltaPage {
 
   // The extents whose sector was damaged or never written, since their last home page.
   ExtentSet GetLostExtents() const;
+  ExtentSet GetExtentsWithEntries() const;
   void ApplyTo(uint32_t extent, ExtentChecksums& checksums) const;
   // Adds `updates`, and drops the entries of `home_extents` and of enough other extents to fit.
   // Returns all dropped extents. Their home pages must be durable before this page is written.

@@ -343,9 +343,13 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   }
   const ExtentSet exported_extents = std::exchange(group.is_exporting, {});
   // Memory repairs what a damaged sector has lost.
-  const ExtentSet extents = delta.Merge(
-      group.compacting_updates, std::exchange(group.needs_home_write, {}) | exported_extents |
-                                    (delta.GetLostExtents() & group.is_loaded));
+  ExtentSet extents =
+      delta.Merge(group.compacting_updates, std::exchange(group.needs_home_write, {}) |
+                                                (delta.GetLostExtents() & group.is_loaded));
+  if (exported_extents.any()) {
+    extents |= delta.Merge(
+        {}, exported_extents & (delta.GetExtentsWithEntries() | delta.GetLostExtents()));
+  }
   if (write.version != 0) delta.SetVersion(write.version);
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
@@ -364,10 +368,12 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
         EncodeHomePage(superblock_, extent, *Find(extent), delta.GetHomeVersion(extent)),
         Device::Durability::kAfterSync);
     ++write.home_page_count;
-    if (!exported_extents[extent - first_extent]) continue;
-    group.home_versions[extent - first_extent] = delta.GetHomeVersion(extent);
-    Remove(extent);
   }
+  for (uint32_t slot = 0; slot < kGroupExtents; ++slot) {
+    if (exported_extents[slot])
+      group.home_versions[slot] = delta.GetHomeVersion(first_extent + slot);
+  }
+  if (exported_extents.any()) RemoveExtents(group, exported_extents);
   write.delta_page = delta.Encode();
 }
 

@@ -71,8 +71,8 @@ class ChecksumTable {
   // Resumes when that is over for `extent`, which is removed.
   Task<> WaitForHomePage(uint32_t extent);
 
-  // For a move between shards. The next compaction writes all checksums of `extent`, which gets no
-  // further update, to its home page, and removes it.
+  // For a move between shards. The next compaction leaves all checksums of `extent`, which gets no
+  // further update, in its home page, and removes it.
   void StartExport(uint32_t extent);
   // Follows that compaction.
   HomePageVersion FinishExport(uint32_t extent);

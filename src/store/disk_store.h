@@ -22,7 +22,7 @@ class DiskStore final : public Store {
   DiskStore(EventLoop& loop, std::unique_ptr<Device> device, std::shared_ptr<SharedStore> shared,
             uint32_t shard_index)
       : core_(loop, std::move(device), std::move(shared), shard_index, [this] { OnDurable(); }),
-        flusher_(core_, shared_.options.flusher_count) {}
+        flusher_(core_) {}
 
   Task<Status> Boot();
   // Follows Boot, and sets `split` unless the store cannot be split now. Fails with kNoSpace on a

@@ -49,9 +49,8 @@ bool HasUnstableEntry(const Batch& batch) {
 
 }  // namespace
 
-Flusher::Flusher(StoreCore& core, uint32_t flusher_count)
+Flusher::Flusher(StoreCore& core)
     : core_(core),
-      flusher_count_(std::max<uint32_t>(flusher_count, 1)),
       checkpointer_(core, [this] { check_timer_.Defer(); }),
       check_timer_(core.loop, [this] { StartRoundIfDue(); }),
       rewrite_timer_(core.loop, [this] {
@@ -164,7 +163,7 @@ void Flusher::StartRoundIfDue() {
 
 Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   round_start_time_ = start_time;
-  FlushRound round(core_, checkpointer_, flusher_count_, start_time);
+  FlushRound round(core_, checkpointer_, core_.shared->StartRound(), start_time);
   const uint64_t start_position = core_.flushed_state.position;
   const uint64_t max_size =
       std::min(kMaxRoundSize, core_.superblock.journal_size / kMinRoundsPerJournal);
@@ -188,6 +187,7 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   }
   last_replica_count_ = round.GetReplicaCount();
   co_await round.Run();
+  core_.shared->FinishRound();
   busy_time_ = GetBusyTime();
   round_start_time_.reset();
   check_timer_.Defer();

@@ -11,7 +11,7 @@ namespace walbd {
 // no writer and no journal space to free the journal, and drains it without being asked.
 class Flusher {
  public:
-  Flusher(StoreCore& core, uint32_t flusher_count);
+  explicit Flusher(StoreCore& core);
 
   void Start();
   // The journal's durable position advanced.
@@ -42,7 +42,6 @@ class Flusher {
   Task<> RunRound(TimePoint start_time, bool may_spill);
 
   StoreCore& core_;
-  const uint32_t flusher_count_;
   bool is_started_ = false;
   bool may_have_requests_ = false;
   bool is_round_requested_ = false;

@@ -44,7 +44,7 @@ struct StoreOptions {
   // The progress last published for this store. If the disk is behind it, every replica is durably
   // marked suspect, and the store's own progress is raised to at least this value.
   std::optional<StoreProgress> published_progress;
-  // The most block-region writes in flight.
+  // The most block-region writes in flight. The shards that are flushing divide it among them.
   uint32_t flusher_count = 32;
   // Replicas may reserve this multiple of the capacity.
   double overcommit_ratio = 1.0;
