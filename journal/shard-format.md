@@ -1,0 +1,86 @@
+# Shards on disk
+
+**Problem.** One store loop spends 15 to 22 µs on a write, and 150,000 writes/s allow 6.7. In a prototype with 10 µs of logic a write, six shards sustained
+125,000 to 200,000 writes/s at a p99 of 1 ms, and one journal behind six network threads 50,000 to 75,000. So one device needs several journals, each run by one thread. The device has to stay
+the unit of failure, one volume must still be able to fill it, and a store of release 0.3 must convert in place.
+
+[The disk format](../docs/disk-format.md#shards) has the result. This entry has the choices. Only the chosen options were built, so the sizes of the others are computed.
+
+## Dividing the device
+
+| Option | Why not |
+|---|---|
+| Partition the device into N stores | A volume gets 1/N of the space, a conversion moves data, and the controller sees N failure units |
+| N journals, one flusher and one checkpoint log | Every entry is handed to another thread, which is the cost that shards are to remove |
+| **N journals and N checkpoint logs in the existing regions, and one pool of extents** | Built |
+
+A shard is the former store, run on a view of the superblock with other offsets and sizes. The journal, the flusher and the checkpoint log needed no change in logic. A write to a
+mapped extent takes no lock. It stores to three counters in cache lines that only its shard writes.
+
+The price is that a volume has 1/N of the journal, 256 MiB by default, for bursts and for the entries that it retains for a lagging peer.
+
+## Checksum pages
+
+A delta page serves 32 extents, which may now belong to eight shards.
+
+| Option | Why not |
+|---|---|
+| Shared delta pages under a lock | An overflow evicts another shard's extent to its home page. Page versions and the repetition of unsynced writes would cross threads too |
+| Allocate groups of 32 extents to a shard | Free space is stranded in units of 127 MiB, and a move needs groups that hold one replica |
+| **A set of delta pages for each shard** | Built. Each set takes 1/32,512 of the device from the checkpoint logs |
+
+The logs have at most 2 GiB, so a device above 7.9 TiB gets fewer than eight shards. A larger region would need a format that release 0.3 refuses, and a mixed cluster still
+formats stores. Stores that are formatted at version 4 could lift that limit later.
+
+A shard's delta page keeps stale entries for extents that it has freed. The single store evicted those harmlessly to the free extent's home page. With shards that would destroy another shard's
+checksums, so a recovery marks every extent that the shard does not map as removed, and a freed extent waits for a compaction that may be writing it.
+
+## The split
+
+The split runs while the store opens. Resizing a live ring under load would have needed a second journal protocol for an event that happens once.
+
+- **No new salt.** The block hashes must stay valid, and a second salt for the rings would have invalidated every stamp, so that each new store wrote its first lap twice. Starting the
+  new positions one lap later makes the existing checks reject all leftovers.
+- **The mirrors are the staging area.** The new logs are written over mirror 1 while the old one has mirror 0, so the split needs no free extent. For those few writes, the checkpoints have one copy.
+- **All replicas stay in shard 0.** Distributing them would rewrite 0.1% of the device before the store serves. Shard 0 instead gets a slice large enough for them, and moves spread them later.
+- **Progress and boot count continue without a jump.** A jump would hide a rollback from the comparison with a receipt.
+
+A format followed by the split and the opening of eight shards is the only way to a sharded store, so every test of shards runs the conversion. The split and the opening of an empty store took 100 to 290 ms.
+
+## Failures
+
+- **The recoveries run together, with barriers.** Opening shard 0 first would need a second pass over every journal, whose read errors could differ from the first.
+- **A sum of progress is not enough.** If an idle shard loses its last batch, the later writes of a busy one raise the sum past the published value. One journal had no such gap. Each checkpoint
+  therefore lists the progress of all shards. What remains undetectable is a batch that reverts to its earlier content and is newer than every other shard's last checkpoint, normally 100 ms, while those shards have written more than it since the publication.
+- **A failed flush is reported once**, perhaps to another shard. A sync polls the other shards' counters of started and finished flushes, which keeps wakeups off their write path.
+- **A check for space and the allocation are two steps.** The check withholds the extents until the end of the loop's iteration. A shard that is refused retries after 20 ms, since nothing wakes it.
+
+## Moves
+
+| Option for the checksums | Why not |
+|---|---|
+| Put them in the target's checkpoint | 12 KiB an extent, 3 GiB for a volume of 1 TiB |
+| Put only the delta entries and page versions there | Up to 63 MB for 1 TiB. Worse, a replay would reset a page's version after two later writes of it, and void it |
+| **Evict the delta entries to the home pages, and pass the pages' versions** | Built. No checkpoint record changes |
+
+The first plan resolved duplicates by a count of moves. A replica id can be deleted and created again, which resets the count, so the two copies have a random id instead. The target does not serve until
+the source's deletion is checkpointed, so both copies are always equal.
+
+The replica is offline for the move, and its two peers keep the quorum. These times are of an otherwise idle store on one loop, on a shared 32-vCPU VM. The replica had one written block in each extent.
+
+| Allocated size | Delta entries | tmpfs | ext4 on a virtual disk |
+|--:|---|--:|--:|
+| 1 GiB | In every extent | 10 to 16 ms | 20 to 77 ms |
+| 100 GiB | In every extent | 0.35 to 0.51 s | 0.9 to 3.1 s |
+| 100 GiB | None | 35 ms | 0.18 to 0.23 s |
+
+The first version rewrote every home page, so the last row was like the second. The wide range on ext4 follows the machine's other load. A replica of 1 TiB under random writes would be offline for 10 to 30 s (extrapolated).
+Evicting while the replica still serves would shorten that to the extents written since, and is not built.
+
+A move waits on a full file system, and so does an opening that has to finish one.
+
+## Tests
+
+`CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every disk operation of a split, from each format version, and of a move. `StoreConversionTest` splits
+a store that release 0.3 wrote. `ShardStressTest` runs four threads under ThreadSanitizer. Disabling the marking of foreign extents, the shared flush results, the checkpoints' progress and the recorded verdict together
+failed the test of each.
