@@ -125,9 +125,7 @@ class SectionReader {
     table.RequireKeys({"path"});
     table.ReadString("path", StorePath(store.path));
     table.ReadString("restore_label", StoreName("restore label", store.restore_label));
-    uint64_t create_size = 0;
-    table.ReadSize("size", create_size, kMinJournalSize);
-    if (create_size != 0) store.create_size = create_size;
+    table.ReadSize("size", store.create_size, kMinJournalSize);
     table.ReadSize("journal_size", store.journal_size, kMinJournalSize);
     store.listen_address = fmt::format("127.0.0.1:{}", kDefaultStorePort + stores.size());
     table.ReadString("listen", StoreAddressText(store.listen_address));

@@ -40,6 +40,7 @@ class TomlReader {
   void ReadNumber(std::string_view key, double& value, double minimum, double maximum);
   // Accepts an integer, or a string for ParseSize.
   void ReadSize(std::string_view key, uint64_t& size_bytes, uint64_t minimum);
+  void ReadSize(std::string_view key, std::optional<uint64_t>& size_bytes, uint64_t minimum);
 
   template <std::integral Integer>
   void ReadInteger(std::string_view key, Integer& value, int64_t minimum,

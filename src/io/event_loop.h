@@ -38,6 +38,8 @@ class EventLoop {
   virtual uint64_t GenerateRandom() = 0;
   // Total time that the loop's thread spent on work, without sleeping and unsuccessful polling.
   virtual Duration GetBusyTime() const = 0;
+  // For how long the events of this iteration may have waited for the previous one to end.
+  virtual Duration GetQueueingDelay() const { return Duration::zero(); }
   // Counts an infrequent event, such as "store.spill". `name` is a string literal.
   virtual void CountEvent(std::string_view name) = 0;
 

@@ -133,6 +133,8 @@ Duration UringLoop::HandleEvents() {
   if (RunTimers()) SubmitOutput();
   const Duration duration = ReadClock() - *iteration_time_;
   busy_time_ += duration;
+  previous_start_time_ = *iteration_time_;
+  previous_duration_ = duration;
   iteration_time_.reset();
   return duration;
 }
@@ -191,6 +193,12 @@ Result<Ring*> UringLoop::GetRing() {
 }
 
 TimePoint UringLoop::GetTime() const { return iteration_time_ ? *iteration_time_ : ReadClock(); }
+
+// After a pause between the iterations, the events have probably arrived in that pause.
+Duration UringLoop::GetQueueingDelay() const {
+  const Duration pause = GetTime() - previous_start_time_ - previous_duration_;
+  return pause < previous_duration_ / 4 ? previous_duration_ : Duration::zero();
+}
 
 uint64_t UringLoop::GenerateRandom() {
   if (random_value_count_ == 0) {

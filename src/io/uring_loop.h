@@ -128,6 +128,7 @@ class UringLoop final : public EventLoop {
   TimePoint GetTime() const override;
   uint64_t GenerateRandom() override;
   Duration GetBusyTime() const override { return busy_time_ + other_loops_busy_time_; }
+  Duration GetQueueingDelay() const override;
   void CountEvent(std::string_view name) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override;
@@ -151,6 +152,8 @@ class UringLoop final : public EventLoop {
   EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
   std::vector<Inbox*> inboxes_;
+  TimePoint previous_start_time_;  // Of the previous iteration.
+  Duration previous_duration_{};
   Duration busy_time_{};
   Duration other_loops_busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;

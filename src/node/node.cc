@@ -9,8 +9,19 @@
 #include "io/thread.h"
 #include "io/tls/revocation.h"
 #include "io/volatile_cache_device.h"
+#include "replica/background_budget.h"
 
 namespace walbd {
+namespace {
+
+NodeOptions AddBackgroundBudget(NodeOptions options) {
+  options.replica.budget =
+      std::make_shared<BackgroundBudget>(options.replica.resync_bytes_per_second.transform(
+          [&](uint64_t rate) { return std::min(rate, kTiB) * options.stores.size(); }));
+  return options;
+}
+
+}  // namespace
 
 Node::Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOptions etcd,
            NodeOptions options)
@@ -18,7 +29,7 @@ Node::Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOp
       metadata_(metadata),
       cluster_id_(cluster_id),
       etcd_(std::move(etcd)),
-      options_(std::move(options)),
+      options_(AddBackgroundBudget(std::move(options))),
       stores_(options_.stores.size()) {}
 
 Task<Status> Node::Start() {

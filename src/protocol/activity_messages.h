@@ -1,6 +1,7 @@
 #pragma once
 
-// Rates and latencies, for `walbd top` and the metrics. No decision of the engine depends on them.
+// Rates and latencies, for `walbd top` and the metrics. The engine uses them only to pace
+// background work.
 
 #include <cstdint>
 #include <string>

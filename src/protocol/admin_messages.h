@@ -176,6 +176,9 @@ struct ReadBlocksReply {
   static auto& GetPayload(auto& self) { return self.data.payload; }
 };
 
+// A store delays a background read by its node's budget. An urgent one precedes those.
+enum class ReadPriority : uint8_t { kForeground, kBackground, kUrgent, kLast = kUrgent };
+
 struct ReadBlocksRequest {
   using Reply = ReadBlocksReply;
   uint64_t replica_id = 0;
@@ -183,10 +186,12 @@ struct ReadBlocksRequest {
   std::vector<BlockRange> ranges;
   // The replica must also follow a writer, and have committed its `last_resent_seq`.
   bool is_for_client = false;
+  ReadPriority priority = ReadPriority::kForeground;  // Others need kFeatureFormatVersion.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.min_commit_seq, self.ranges, self.is_for_client);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(75, self.priority); }
 };
 
 struct HashBlocksReply {
@@ -218,7 +223,10 @@ struct HashBlocksRequest : ReadBlocksRequest {
   // copy matches its stored salted hash, the reply has the copy's hash. Release 0.2 ignores it.
   std::vector<uint8_t> candidate_block;
 
-  static void VisitExtensions(auto& self, auto& visit) { visit(20, self.candidate_block); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(20, self.candidate_block);
+    visit(75, self.priority);
+  }
 };
 
 struct ReadDoubtfulBlockReply {

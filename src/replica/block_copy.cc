@@ -20,9 +20,7 @@
 namespace walbd {
 namespace {
 
-// Small enough that serving one batch delays the source's clients by a fraction of a millisecond.
-constexpr uint64_t kBatchBlocks = 128;
-constexpr size_t kMaxPendingBatches = 64;
+constexpr size_t kMaxPendingBatches = 192;
 constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the skipped ones.
 constexpr Duration kCursorSaveInterval = 100ms;
 constexpr Duration kMaxBatchDelay = 10s;
@@ -32,12 +30,20 @@ constexpr Duration kSpaceCheckInterval = 100ms;
 constexpr uint64_t kMinHoleRunBlocks = 256;
 // Bounds what one write of holes adds to a checkpoint.
 constexpr uint64_t kMaxDiscardBlocks = 65536;
+constexpr size_t kMaxDiscardRanges = 128;  // It is charged as that many blocks.
 
 std::optional<uint64_t> FindNextBlock(const Roaring& blocks, uint64_t first_block) {
   if (blocks.isEmpty() || first_block > blocks.maximum()) return std::nullopt;
   auto position = blocks.begin();
   position.equalorlarger(static_cast<uint32_t>(first_block));
   return *position;
+}
+
+void AddBlocksBelow(Roaring& blocks, const BlockList& list, uint64_t end_block) {
+  for (const BlockRange& range : list.ranges) {
+    if (range.first >= end_block) break;
+    blocks.addRange(range.first, std::min(range.GetEnd(), end_block));
+  }
 }
 
 Roaring MakeBlockSet(const BlockList& list) {
@@ -102,15 +108,28 @@ Task<Status> CheckDevicesAreReadable(ReplicaCore& core, std::vector<Member> peer
 }  // namespace
 
 BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
-                     CopyProgress& progress)
+                     CopyProgress& progress, const QuorumMonitor& quorum)
     : core_(core),
       repairer_(repairer),
       source_(std::move(source)),
       record_(record),
       progress_(progress),
+      quorum_(quorum),
       copier_(core.log.CreateCopier()),
       min_commit_seq_(core.log.GetCommitSeq()),
-      min_commit_epoch_(FindEpoch(core.log.GetEpochs(), min_commit_seq_).epoch) {}
+      min_commit_epoch_(FindEpoch(core.log.GetEpochs(), min_commit_seq_).epoch),
+      sources_(core, source_, min_commit_seq_) {}
+
+BackgroundWork BlockCopy::GetWorkKind() const {
+  return quorum_.IsQuorumLost() ? BackgroundWork::kUrgentCopy : BackgroundWork::kCopy;
+}
+
+ReadPriority BlockCopy::GetReadPriority() const {
+  if (core_.context.GetStore().GetFormatVersion() < kFeatureFormatVersion) {
+    return ReadPriority::kForeground;
+  }
+  return quorum_.IsQuorumLost() ? ReadPriority::kUrgent : ReadPriority::kBackground;
+}
 
 Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
   Status status;
@@ -130,25 +149,37 @@ Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
 Task<Status> BlockCopy::ListBlocks() {
   bool is_incremental = true;
   for (uint64_t block = record_.cursor_block; block < core_.GetBlockCount();) {
-    const ListBlocksRequest request{.min_commit_seq = record_.start_seq,
-                                    .first_block = block,
-                                    .changed_after_seq = record_.GetProvenSeq()};
+    CopiedRange range = record_.FindCopiedRange(block);
+    range.end_block = std::min(range.end_block, core_.GetBlockCount());
+    const Result<bool> is_range_incremental = co_await ListBlocksOfRange(block, range);
+    if (!is_range_incremental) co_return std::unexpected(is_range_incremental.error());
+    is_incremental = is_incremental && *is_range_incremental;
+    block = range.end_block;
+  }
+  core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
+  blocks_to_copy_ |= own_blocks_;
+  co_return Status();
+}
+
+Task<Result<bool>> BlockCopy::ListBlocksOfRange(uint64_t first_block, CopiedRange range) {
+  bool is_incremental = true;
+  for (uint64_t block = first_block; block < range.end_block;) {
+    const ListBlocksRequest request{
+        .min_commit_seq = record_.start_seq, .first_block = block, .changed_after_seq = range.seq};
     const Result<ListBlocksReply> reply = co_await ListSourceBlocks(request);
     if (!reply) co_return std::unexpected(reply.error());
-    for (const BlockRange& range : reply->blocks.ranges) AddRange(blocks_to_copy_, range);
+    AddBlocksBelow(blocks_to_copy_, reply->blocks, range.end_block);
     is_incremental = is_incremental && reply->is_incremental;
     block = reply->blocks.end_block;
   }
-  core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
   // A new replica may hold the blocks of the one that seeded it, which no record of changes covers.
-  const bool lists_own_blocks = !is_incremental || record_.GetProvenSeq() == 0;
-  for (uint64_t block = record_.cursor_block; lists_own_blocks && block < core_.GetBlockCount();) {
+  const bool lists_own_blocks = !is_incremental || range.seq == 0;
+  for (uint64_t block = first_block; lists_own_blocks && block < range.end_block;) {
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
-    for (const BlockRange& range : list.ranges) AddRange(own_blocks_, range);
+    AddBlocksBelow(own_blocks_, list, range.end_block);
     block = list.end_block;
   }
-  blocks_to_copy_ |= own_blocks_;
-  co_return Status();
+  co_return is_incremental;
 }
 
 Task<Result<ListBlocksReply>> BlockCopy::ListSourceBlocks(ListBlocksRequest request) {
@@ -202,10 +233,10 @@ Task<Result<Roaring>> BlockCopy::FindSourceHoles(Roaring candidates) {
 Task<> BlockCopy::DiscardBlocks(Roaring blocks) {
   for (auto block = FindNextBlock(blocks, 0); block;) {
     const uint64_t end_block = std::min(*block + kMaxDiscardBlocks, core_.GetBlockCount());
-    BlockList batch = ListRanges(blocks, *block, end_block, kBatchBlocks);
+    BlockList batch = ListRanges(blocks, *block, end_block, kMaxDiscardRanges);
     block = FindNextBlock(blocks, batch.end_block);
-    const BandwidthLimiter::Permit permit =
-        co_await core_.context.GetResyncLimiter().Acquire(kBatchBlocks * kBlockSize);
+    const BackgroundScheduler::Permit permit = co_await core_.context.GetBackground().Acquire(
+        GetWorkKind(), kMaxDiscardRanges * kBlockSize);
     BlockData data;
     data.checksums.resize(CountBlocks(batch.ranges), kHoleChecksum);
     co_await WriteBlocks(std::move(batch.ranges), std::move(data));
@@ -262,22 +293,24 @@ Task<Status> BlockCopy::CopyBlocks() {
     PendingBatch& batch = pending.emplace_back();
     std::vector<BlockRange> ranges;
     uint64_t block_count = 0;
-    for (; position != end && block_count < kBatchBlocks && batch.scanned_count < kMaxScannedBlocks;
+    const uint64_t max_block_count = core_.context.GetBackground().GetBatchBlocks(GetWorkKind());
+    for (; position != end && block_count < max_block_count &&
+           batch.scanned_count < kMaxScannedBlocks;
          ++position, ++batch.scanned_count) {
       batch.end_block = uint64_t{*position} + 1;
       if (copier_->IsOverwritten(*position)) continue;
       AppendBlock(ranges, *position);
       ++block_count;
     }
-    BandwidthLimiter::Permit permit =
-        co_await core_.context.GetResyncLimiter().Acquire(block_count * kBlockSize);
+    BackgroundScheduler::Permit permit =
+        co_await core_.context.GetBackground().Acquire(GetWorkKind(), block_count * kBlockSize);
     batches.Spawn(CopyBatch(std::move(ranges), std::move(permit), batch.result.MakeCallback()));
   }
   co_return Status();
 }
 
 // Gives the log priority over the copy: a log that falls too far behind restarts the resync, which
-// discards the copy's progress. The seq is fixed, so a constant lag only slows the copy down.
+// adds to the copy's work. The seq is fixed, so a constant lag only slows the copy down.
 Task<> BlockCopy::WaitForCommittedEntries() {
   auto has_entries = [this, seq = core_.known_commit_seq] {
     return core_.log.GetLastPosition().seq >= std::min(seq, core_.known_commit_seq);
@@ -285,7 +318,7 @@ Task<> BlockCopy::WaitForCommittedEntries() {
   co_await core_.WaitUntil(has_entries, kMaxBatchDelay);
 }
 
-Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit /*permit*/,
+Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BackgroundScheduler::Permit /*permit*/,
                             Callback<Status> done) {
   if (HoldsAnyBlock(ranges)) {
     Result<std::vector<BlockRange>> differing = co_await FindDifferingBlocks(std::move(ranges));
@@ -297,6 +330,12 @@ Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Pe
   if (ranges.empty()) {
     co_await WriteBlocks(std::move(ranges), BlockData());
     co_return done(Status());
+  }
+  // The source supplies what a helper does not.
+  if (const Member* helper = sources_.SelectHelper()) {
+    Result<std::vector<BlockRange>> remaining = co_await CopyIntactBlocks(*helper, ranges);
+    if (remaining) ranges = std::move(*remaining);
+    if (ranges.empty()) co_return done(Status());
   }
   Result<std::vector<BlockRange>> damaged = co_await CopyIntactBlocks(source_, std::move(ranges));
   if (!damaged) co_return done(std::unexpected(std::move(damaged.error())));
@@ -531,7 +570,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindChangedBlocks(std::vector<B
 
 Task<Result<std::vector<BlockRange>>> BlockCopy::CopyIntactBlocks(Member peer,
                                                                   std::vector<BlockRange> ranges) {
-  Result<ReadBlocksReply> reply = co_await core_.ReadFromPeer(peer, ranges, min_commit_seq_);
+  Result<ReadBlocksReply> reply = co_await sources_.ReadBlocks(peer, ranges, GetReadPriority());
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   newest_position_ = std::max(newest_position_, {reply->commit_epoch, reply->commit_seq});
   PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
@@ -579,6 +618,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
   request.replica_id = source_.replica_id;
   request.min_commit_seq = min_commit_seq_;
   request.ranges = ranges;
+  request.priority = GetReadPriority();
   const Result<HashBlocksReply> reply = co_await core_.CallPeer(source_, std::move(request));
   if (!reply) co_return std::unexpected(reply.error());
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "base/task.h"
+#include "replica/copy_sources.h"
+#include "replica/quorum_monitor.h"
 #include "replica/repairer.h"
 #include "replica/replica_core.h"
 
@@ -30,13 +32,13 @@ struct CopyProgress {
   }
 };
 
-// One attempt to copy the blocks that a resyncing replica lacks from one source, starting at the
-// cursor of its ResyncRecord. The replica follows the log meanwhile, and skips the blocks that the
-// log overwrites.
+// One attempt to copy the blocks that a resyncing replica lacks, starting at the cursor of its
+// ResyncRecord. One source lists them, and the other voters help to supply them. The replica
+// follows the log meanwhile, and skips the blocks that the log overwrites.
 class BlockCopy {
  public:
   BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
-            CopyProgress& progress);
+            CopyProgress& progress, const QuorumMonitor& quorum);
 
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
@@ -62,7 +64,12 @@ class BlockCopy {
     std::set<uint64_t> doubtful_blocks;  // An earlier resync or attempt has kept them.
   };
 
+  BackgroundWork GetWorkKind() const;
+  ReadPriority GetReadPriority() const;
   Task<Status> ListBlocks();
+  // Lists the blocks from `first_block` to the end of `range`. Returns whether the source knew
+  // which of them have changed.
+  Task<Result<bool>> ListBlocksOfRange(uint64_t first_block, CopiedRange range);
   Task<Result<ListBlocksReply>> ListSourceBlocks(ListBlocksRequest request);
   // Discards the source's holes in the runs of at least `min_run_blocks` blocks to copy, and
   // removes them from that set.
@@ -73,7 +80,7 @@ class BlockCopy {
   Task<> RunCopy(std::optional<Status>& result, Condition& finished);
   Task<Status> CopyBlocks();
   Task<> WaitForCommittedEntries();
-  Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
+  Task<> CopyBatch(std::vector<BlockRange> ranges, BackgroundScheduler::Permit permit,
                    Callback<Status> done);
   Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
   // Keeps the own copies of `ranges` that `peer`, whose copies are damaged, proves to be current,
@@ -106,9 +113,11 @@ class BlockCopy {
   const Member source_;
   ResyncRecord& record_;
   CopyProgress& progress_;
+  const QuorumMonitor& quorum_;
   const std::unique_ptr<ReplicaLog::Copier> copier_;
   const uint64_t min_commit_seq_;
   const uint64_t min_commit_epoch_;
+  CopySources sources_;
   LogPosition newest_position_;  // The highest commit position of a peer that supplied blocks.
   Roaring blocks_to_copy_;
   Roaring own_blocks_;  // Compared by hash first. Empty if the source listed exactly what changed.

@@ -28,6 +28,10 @@ void Follower::ApplyMarks(const LogMarks& marks) {
 void Follower::OnAppend(AppendRequest& request) {
   ApplyMarks(request.marks);
   is_streaming_ = true;
+  if (timed_seq_ == 0) {
+    timed_seq_ = request.entry.position.seq;
+    timed_arrival_time_ = core_.context.GetBackground().GetArrivalTime();
+  }
   if (Status pushed = queue_.Push(std::move(request.entry), request.is_payload_verified); !pushed) {
     writer_.Fail(std::move(pushed.error()));
   }
@@ -60,6 +64,10 @@ bool Follower::IsCurrent() const {
 }
 
 void Follower::SendProgress() {
+  if (timed_seq_ != 0 && timed_seq_ <= core_.log.GetDurableSeq()) {
+    timed_seq_ = 0;
+    core_.context.GetBackground().RecordRequest(timed_arrival_time_);
+  }
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),

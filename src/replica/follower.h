@@ -45,6 +45,9 @@ class Follower {
   uint64_t released_seq_ = 0;
   uint64_t confirmation_round_ = 0;
   bool is_streaming_ = false;
+  // One entry at a time is timed until it is acknowledged. The seq is 0 if none is.
+  uint64_t timed_seq_ = 0;
+  TimePoint timed_arrival_time_;
   Timer progress_timer_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <concepts>
 #include <cstdint>
 #include <optional>
 
@@ -22,6 +24,11 @@ class PeerService {
       client.SendError({ErrorCode::kUnavailable, "the replica has too many requests"});
       return;
     }
+    if constexpr (std::derived_from<Request, ReadBlocksRequest>) {
+      if (request.priority != ReadPriority::kForeground && !client.link->peer.is_confined) {
+        return tasks_.Spawn(SendAnswerWithinBudget(std::move(request), client));
+      }
+    }
     tasks_.Spawn(SendAnswer(Answer(std::move(request)), client));
   }
 
@@ -29,12 +36,24 @@ class PeerService {
   std::optional<LogPosition> FindDamagedEntry() const;
 
  private:
-  static constexpr size_t kMaxConcurrentRequests = 256;
+  static constexpr size_t kMaxConcurrentRequests = 512;
 
   template <typename Reply>
   static Task<> SendAnswer(Task<Result<Reply>> answer, ReplyAddress client) {
     Result<Reply> reply = co_await std::move(answer);
     reply ? client.Send(*reply) : client.SendError(std::move(reply.error()));
+  }
+
+  // Connections take turns, because a caller times out only if its connection carries no payload.
+  template <typename Request>
+  Task<> SendAnswerWithinBudget(Request request, ReplyAddress client) {
+    const BackgroundWork work = request.priority == ReadPriority::kUrgent
+                                    ? BackgroundWork::kUrgentRead
+                                    : BackgroundWork::kRead;
+    const uint64_t block_count = std::min<uint64_t>(CountBlocks(request.ranges), kMaxReadBlocks);
+    co_await core_.context.GetBackground().Acquire(work, block_count * kBlockSize,
+                                                   client.link.get());
+    co_await SendAnswer(Answer(std::move(request)), client);
   }
 
   Task<Result<ListBlocksReply>> Answer(ListBlocksRequest request);

@@ -356,6 +356,7 @@ void Replica::OnWriterMessage(Message& message) {
   } else if (const auto* report = std::get_if<VolumeActivity>(&message)) {
     activity_.report = std::make_unique<VolumeActivity>(*report);
     activity_.report_time = core_.loop.GetTime();
+    core_.context.GetBackground().RecordActivity(*report);
   }
 }
 
@@ -496,7 +497,9 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   log.Read({&blocks, 1},
            GuardCallback([this, writer, blocks, read_id = request.read_id,
                           charge = ReadCharge(*writer.link, size_t{blocks.count} * kBlockSize),
-                          start_time = core_.loop.GetTime()](BlockData data) mutable {
+                          start_time = core_.context.GetBackground().GetArrivalTime()](
+                             BlockData data) mutable {
+             core_.context.GetBackground().RecordRequest(start_time);
              ++activity_.completed_read_count;
              core_.context.GetClientReads().Record(blocks.count * kBlockSize,
                                                    core_.loop.GetTime() - start_time);

@@ -74,11 +74,13 @@ Task<bool> ReplicaCore::WaitUntil(std::move_only_function<bool()> predicate, Dur
 
 Task<Result<ReadBlocksReply>> ReplicaCore::ReadFromPeer(Member source,
                                                         std::vector<BlockRange> ranges,
-                                                        uint64_t min_commit_seq) {
+                                                        uint64_t min_commit_seq,
+                                                        ReadPriority priority) {
   const uint64_t block_count = CountBlocks(ranges);
   ReadBlocksRequest request{.replica_id = source.replica_id,
                             .min_commit_seq = min_commit_seq,
-                            .ranges = std::move(ranges)};
+                            .ranges = std::move(ranges),
+                            .priority = priority};
   Result<ReadBlocksReply> reply = co_await CallPeer(source, std::move(request));
   if (reply && !IsValidBlockData(reply->data, block_count)) {
     co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);

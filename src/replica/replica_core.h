@@ -52,7 +52,8 @@ struct ReplicaCore {
   }
   // Returns validated blocks from `source`, at least as new as `min_commit_seq`.
   Task<Result<ReadBlocksReply>> ReadFromPeer(Member source, std::vector<BlockRange> ranges,
-                                             uint64_t min_commit_seq);
+                                             uint64_t min_commit_seq,
+                                             ReadPriority priority = ReadPriority::kForeground);
 
   StoreContext& context;
   EventLoop& loop;

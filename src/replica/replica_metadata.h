@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 #include "protocol/attachment.h"
@@ -12,6 +13,16 @@
 
 namespace walbd {
 
+// Blocks below `end_block` that a resync had copied when its log, which ended at `seq`, was
+// restarted. They lack only the changes after `seq`.
+struct CopiedRange {
+  uint64_t end_block = 0;
+  uint64_t seq = 0;
+
+  bool operator==(const CopiedRange&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.end_block, self.seq); }
+};
+
 // Present from the moment a replica is marked for resync until its blocks are complete.
 struct ResyncRecord {
   // The end of its committed log when it was marked. It stays fixed until the resync ends. The
@@ -20,13 +31,20 @@ struct ResyncRecord {
   // Its log continues without a gap from this seq. The changes in (base.seq, start_seq] are copied.
   uint64_t start_seq = 0;
   uint64_t cursor_block = 0;  // The copies below this block are durable.
+  // By ascending `end_block`, and therefore descending `seq`. Needs kFeatureFormatVersion.
+  std::vector<CopiedRange> copied_ranges;
 
+  // Keeps the work below the cursor across a restart of the log, which ends at `last_seq`.
+  void RecordCopiedRange(uint64_t last_seq);
+  // Returns the range that contains `block`. Beyond `copied_ranges`, its seq is GetProvenSeq.
+  CopiedRange FindCopiedRange(uint64_t block) const;
   uint64_t GetProvenSeq() const { return base.epoch == 0 ? 0 : base.seq; }
   bool IsBaseUnproven() const { return GetProvenSeq() < base.seq; }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.base, self.start_seq, self.cursor_block);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(75, self.copied_ranges); }
 };
 
 inline constexpr size_t kMaxSavedEpochCount = 64;

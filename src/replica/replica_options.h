@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/units.h"
@@ -9,15 +11,19 @@
 
 namespace walbd {
 
+class BackgroundBudget;
 class WitnessService;
 
 struct ReplicaOptions {
   LayoutKey layout_key{};
-  // Rate limits of one store's background work.
-  uint64_t resync_bytes_per_second = 400 * kMiB;
-  uint64_t scrub_bytes_per_second = 16 * kMiB;  // 0 disables the scrub.
-  // The least time between the starts of two scrub passes over the store.
-  Duration scrub_interval = std::chrono::hours(24);
+  // An upper limit for the resyncs of one store. A node pools those of its stores in `budget`.
+  std::optional<uint64_t> resync_bytes_per_second;
+  // Replaces the rate that follows from `scrub_interval`. 0 disables the scrub.
+  std::optional<uint64_t> scrub_bytes_per_second;
+  // The time between the starts of two scrub passes over the store.
+  Duration scrub_interval = std::chrono::weeks(1);
+  // Shared by all threads of a node. If it is null, the server has a budget of its own.
+  std::shared_ptr<BackgroundBudget> budget;
   // Handles a MergeCertificatesRequest. Optional.
   std::function<void(std::string_view list_text)> merge_certificates;
   WitnessService* witness = nullptr;  // Optional. It outlives the server.

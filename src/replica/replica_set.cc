@@ -33,7 +33,7 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options,
                        const StoreRun& run)
     : context_(loop, store, options, run),
-      scrubber_(loop, store, replicas_, options),
+      scrubber_(context_, replicas_, options),
       monitor_(context_, replicas_),
       merge_certificates_(options.merge_certificates),
       witness_(options.witness) {

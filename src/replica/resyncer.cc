@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "base/codec.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 namespace {
@@ -23,7 +24,18 @@ Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer,
   if (!core_.IsResyncing()) return;
   core_.overruns.RecordResyncStart(core_.loop.GetTime());
   if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_resumed");
+  StartMonitoringQuorum();
   tasks_.Spawn(Complete(0));
+}
+
+// The running attempt may be waiting behind other copies, or for the peer that has just failed.
+void Resyncer::StartMonitoringQuorum() {
+  quorum_.emplace(core_, [this](uint64_t source_replica_id) {
+    if (core_.log.IsSuspect() || core_.loop.GetTime() < next_copy_restart_time_) return;
+    next_copy_restart_time_ = core_.loop.GetTime() + kPeerTimeout;
+    tasks_.CancelAll();
+    tasks_.Spawn(Complete(source_replica_id));
+  });
 }
 
 ResyncRecord& Resyncer::GetRecord() {
@@ -40,6 +52,7 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
                core_.metadata.layout.name, core_.GetReplicaId(), last_position.seq, start_seq);
   core_.overruns.RecordResyncStart(core_.loop.GetTime());
   tasks_.CancelAll();
+  quorum_.reset();
   repairer_.Suspend();
   core_.log.Commit(last_position.seq);
   if (!core_.metadata.resync) {
@@ -66,6 +79,10 @@ Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t so
   Future<> flushed;
   core_.log.Flush(flushed.MakeCallback());
   co_await flushed;
+  if (core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {
+    if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_progress_kept");
+    GetRecord().RecordCopiedRange(core_.log.GetLastPosition().seq);
+  }
   GetRecord().start_seq = start_seq;
   GetRecord().cursor_block = 0;
   progress_ = {};
@@ -75,6 +92,7 @@ Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t so
   co_await core_.WaitUntilDurable();
   core_.is_resetting = false;
   on_transition_();
+  StartMonitoringQuorum();
   co_await Complete(source_replica_id);
 }
 
@@ -96,11 +114,11 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   Backoff space_retry_delay(kResyncRetryDelay, kMaxSpaceRetryDelay);
   Backoff retry_delay(kResyncRetryDelay, kMaxBlockedRetryDelay);
   for (;; ++peer_index) {
-    if (core_.log.IsSuspect()) co_return;  // It will be replaced.
+    if (core_.log.IsSuspect()) co_return quorum_.reset();  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     const Member& source = peers[peer_index % peers.size()];
     const uint64_t cursor_block = GetRecord().cursor_block;
-    BlockCopy copy(core_, repairer_, source, GetRecord(), progress_);
+    BlockCopy copy(core_, repairer_, source, GetRecord(), progress_, *quorum_);
     const Result<LogPosition> result = co_await copy.Run(has_lacked_space);
     if (result) {
       end_position = *result;
@@ -117,6 +135,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
       retry_delay.Reset();
     co_await Sleep(core_.loop, (lacks_space ? space_retry_delay : retry_delay).TakeDelay());
   }
+  quorum_.reset();
   co_await WaitUntilStable(end_position);
   core_.metadata.resync.reset();
   core_.SaveMetadata();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/task.h"
 #include "replica/block_copy.h"
@@ -16,6 +17,9 @@ namespace walbd {
 //   2. Restart the log at a committed seq of the source, and follow it from there.
 //   3. Copy the blocks that changed between the base and that seq.
 //   4. When the log has reached the newest copy, journal the end of the resync.
+//
+// If the log falls behind again, steps 1 to 3 repeat. Blocks that are already copied are then
+// copied again only if they changed after the end of that log.
 class Resyncer {
  public:
   // `on_transition` runs when the log has been restarted, and when the resync has ended.
@@ -32,6 +36,7 @@ class Resyncer {
 
  private:
   Task<> RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
+  void StartMonitoringQuorum();
   Task<> Complete(uint64_t source_replica_id);
   Task<> WaitUntilStable(LogPosition position);
   ResyncRecord& GetRecord();
@@ -40,6 +45,8 @@ class Resyncer {
   Repairer& repairer_;
   std::move_only_function<void()> on_transition_;
   CopyProgress progress_;
+  std::optional<QuorumMonitor> quorum_;  // Present while blocks remain to be copied.
+  TimePoint next_copy_restart_time_;
   TaskGroup tasks_;
 };
 

@@ -10,25 +10,25 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kScrubBatchBlocks = 64;
+constexpr uint64_t kScrubBatchBlocks = 32;
+constexpr uint64_t kMinBytesPerSecond = 16 * kMiB;  // A small store finishes early.
 constexpr Duration kMaxFirstPassDelay = 60s;
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kMaxSaveInterval = 5min;
 
 }  // namespace
 
-Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
-                   const ReplicaOptions& options)
-    : loop_(loop),
-      store_(store),
+Scrubber::Scrubber(StoreContext& context, const ReplicaMap& replicas, const ReplicaOptions& options)
+    : loop_(context.GetLoop()),
+      store_(context.GetStore()),
       replicas_(replicas),
       interval_(std::max<Duration>(options.scrub_interval, 100ms)),
-      limiter_(loop, options.scrub_bytes_per_second, kScrubBatchBlocks * kBlockSize),
-      next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
-  if (store.GetShardIndex() != 0 ||
-      !Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
-    start_position_ = {.replica_id = loop.GenerateRandom()};
-  if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
+      fixed_bytes_per_second_(options.scrub_bytes_per_second),
+      background_(context.GetBackground()),
+      next_pass_time_(loop_.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
+  if (!Decode(store_.GetProperty(StoreProperty::kScrubPosition), start_position_))
+    start_position_ = {.replica_id = loop_.GenerateRandom()};
+  if (fixed_bytes_per_second_ != 0) tasks_.Spawn(ScrubRepeatedly());
 }
 
 void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
@@ -51,6 +51,7 @@ Task<> Scrubber::ScrubRepeatedly() {
     co_await store_.ScrubMetadata();
     save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
+    SetPassRate();
     for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);
     std::ranges::sort(remaining_replica_ids_, std::greater(),
                       [this](uint64_t id) { return id - start_position_.replica_id; });
@@ -58,6 +59,19 @@ Task<> Scrubber::ScrubRepeatedly() {
     if (start_position_.block > 0)
       remaining_replica_ids_.insert(remaining_replica_ids_.begin(), start_position_.replica_id);
   }
+}
+
+void Scrubber::SetPassRate() {
+  const auto half_interval_ms = static_cast<uint64_t>(interval_ / 2ms);
+  const uint64_t required_rate = store_.GetStatistics().allocated_bytes / half_interval_ms * 1000;
+  bytes_per_second_ = fixed_bytes_per_second_.value_or(std::max(required_rate, kMinBytesPerSecond));
+}
+
+Task<> Scrubber::WaitForBatch(uint64_t size_bytes) {
+  const TimePoint start_time = std::max(paced_time_, loop_.GetTime());
+  paced_time_ = start_time + Duration(size_bytes * Duration(1s).count() / bytes_per_second_);
+  co_await Sleep(loop_, start_time - loop_.GetTime());
+  co_await background_.Acquire(BackgroundWork::kRead, size_bytes, this);
 }
 
 // A restart repeats at most an eighth of the work since the previous one.
@@ -87,8 +101,7 @@ Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
         AppendBlock(batch, block);
         const bool is_last = block + 1 == page.ranges.back().GetEnd();
         if (++batch_block_count < kScrubBatchBlocks && !is_last) continue;
-        const BandwidthLimiter::Permit permit =
-            co_await limiter_.Acquire(std::exchange(batch_block_count, 0) * kBlockSize);
+        co_await WaitForBatch(std::exchange(batch_block_count, 0) * kBlockSize);
         const BlockData data = co_await core.ReadBlocks(batch);
         if (!core.CanServeData()) co_return;
         if (!data.damaged_indexes.empty()) loop_.CountEvent("replica.scrub_found_damage");

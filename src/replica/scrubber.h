@@ -4,10 +4,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/task.h"
-#include "replica/bandwidth_limiter.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
 #include "store/store.h"
@@ -16,12 +16,12 @@ namespace walbd {
 
 using ReplicaMap = absl::btree_map<uint64_t, std::unique_ptr<Replica>>;
 
-// Reads every allocated block of a store at a limited rate, so that damage in cold data is repaired
-// while the other copies are still intact.
+// Reads every allocated block of a store once per interval, so that damage in cold data is repaired
+// while the other copies are still intact. It spreads a pass over half of the interval, which
+// leaves time for growth and for the delays of the node's budget.
 class Scrubber {
  public:
-  Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
-           const ReplicaOptions& options);
+  Scrubber(StoreContext& context, const ReplicaMap& replicas, const ReplicaOptions& options);
 
   // Call it after a replica was removed from the map, before returning to the event loop.
   void OnReplicaDeleted(uint64_t replica_id);
@@ -36,13 +36,18 @@ class Scrubber {
 
   Task<> ScrubRepeatedly();
   Task<> ScrubReplica(Replica& replica, Position position);
+  void SetPassRate();
+  Task<> WaitForBatch(uint64_t size_bytes);
   void SavePositionIfDue(Position position);
 
   EventLoop& loop_;
   Store& store_;
   const ReplicaMap& replicas_;
   const Duration interval_;
-  BandwidthLimiter limiter_;
+  const std::optional<uint64_t> fixed_bytes_per_second_;
+  BackgroundScheduler& background_;
+  uint64_t bytes_per_second_ = 0;  // Of this pass.
+  TimePoint paced_time_;           // When the next batch is due at that rate.
   TimePoint next_pass_time_;
   const TimePoint start_time_ = loop_.GetTime();
   TimePoint save_time_;  // Of the last saved position, or of the start of the pass.

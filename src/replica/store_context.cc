@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace walbd {
-namespace {
-
-constexpr uint64_t kMaxResyncInFlightBytes = 32 * kMiB;
-
-}  // namespace
 
 StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options,
                            const StoreRun& run)
@@ -16,7 +11,9 @@ StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& 
       layout_key_(options.layout_key),
       run_(run),
       peers_(loop, store.GetIdentity().cluster_id),
-      resync_limiter_(loop, options.resync_bytes_per_second, kMaxResyncInFlightBytes),
+      background_(loop, options.budget
+                            ? options.budget
+                            : std::make_shared<BackgroundBudget>(options.resync_bytes_per_second)),
       loop_meter_(loop.GetTime()),
       flusher_meter_(loop.GetTime()),
       ingress_meter_(loop.GetTime()) {}

@@ -7,7 +7,7 @@
 #include "protocol/activity_messages.h"
 #include "protocol/ingress_meter.h"
 #include "protocol/store_client.h"
-#include "replica/bandwidth_limiter.h"
+#include "replica/background_scheduler.h"
 #include "replica/replica_options.h"
 #include "store/store.h"
 
@@ -27,7 +27,7 @@ class StoreContext {
   EventLoop& GetLoop() { return loop_; }
   Store& GetStore() { return store_; }
   StoreClient& GetPeers() { return peers_; }
-  BandwidthLimiter& GetResyncLimiter() { return resync_limiter_; }
+  BackgroundScheduler& GetBackground() { return background_; }
   RequestTotals& GetClientReads() { return client_reads_; }
   IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
@@ -43,7 +43,7 @@ class StoreContext {
   const LayoutKey layout_key_;
   const StoreRun run_;
   StoreClient peers_;
-  BandwidthLimiter resync_limiter_;
+  BackgroundScheduler background_;
   RequestTotals client_reads_;
   UtilizationMeter loop_meter_;
   UtilizationMeter flusher_meter_;

@@ -89,9 +89,16 @@ Task<> BlockLister::RunListChangedBlocks(uint64_t after_seq, uint64_t through_se
                                          Callback<std::optional<BlockList>> done) {
   co_await pacer_.Yield();
   Roaring blocks = co_await CollectUnflushedBlocks(through_seq, first_block, end_block);
-  if (after_seq < replica_.flushed_seq) {
-    const BlockList flushed =
-        co_await ListPage(replica_.base.changed_blocks, first_block, end_block);
+  const std::optional<RecentChanges::BlockSets> recent_sets =
+      replica_.recent_changes.FindBlockSets(after_seq);
+  std::vector<const Roaring*> flushed_sets;
+  if (recent_sets) {
+    for (const auto& set : *recent_sets) flushed_sets.push_back(set.get());
+  } else if (after_seq < replica_.flushed_seq) {
+    flushed_sets.push_back(&replica_.base.changed_blocks);
+  }
+  for (const Roaring* flushed_set : flushed_sets) {
+    const BlockList flushed = co_await ListPage(*flushed_set, first_block, end_block);
     end_block = flushed.end_block;
     for (const BlockRange& range : flushed.ranges) {
       AddRange(blocks, range);

@@ -129,6 +129,7 @@ void ReplicaRecord::RecordChange(const LogEntry& entry) {
     base.changed_after_seq = entry.position.seq;  // Release has emptied the record.
   } else if (entry.blocks.count > 0) {
     AddRange(base.changed_blocks, entry.blocks);
+    recent_changes.Add(entry.position.seq, entry.blocks);
     base.changes.changed_blocks.push_back(entry.blocks);
   }
 }
@@ -136,6 +137,7 @@ void ReplicaRecord::RecordChange(const LogEntry& entry) {
 void ReplicaRecord::ClearChangeRecord(uint64_t seq) {
   base.changed_after_seq = seq;
   base.changed_blocks = Roaring();
+  recent_changes.Clear();
   base.changes.is_change_record_cleared = true;
   base.changes.changed_blocks.clear();
 }

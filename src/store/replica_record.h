@@ -16,6 +16,7 @@
 #include "store/journal_cursor.h"
 #include "store/journal_format.h"
 #include "store/payload_hashes.h"
+#include "store/recent_changes.h"
 #include "store/replica_log.h"
 #include "store/throttle_account.h"
 
@@ -167,6 +168,8 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   std::deque<BlockCopyRequest> copy_requests;
   std::vector<FlushRequest> flush_requests;
   std::vector<uint64_t> damaged_blocks;  // Found outside Read, and not yet reported.
+
+  RecentChanges recent_changes;  // The end of `base.changed_blocks`.
 
   // At the flusher's position.
   struct Base {

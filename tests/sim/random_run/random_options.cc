@@ -19,7 +19,8 @@ NodeHostOptions GenerateNodeOptions(Random& random) {
   node.disk.max_long_delay = ChooseValue<Duration>(random, {5ms, 50ms});
   node.disk.bytes_per_second = ChooseValue(random, {100 * kMiB, 2 * kGiB});
   node.disk.physical_sector_size = ChooseValue(random, {kSectorSize, kBlockSize});
-  node.replica.resync_bytes_per_second = ChooseValue(random, {4 * kMiB, 400 * kMiB});
+  node.replica.resync_bytes_per_second =
+      ChooseValue<std::optional<uint64_t>>(random, {4 * kMiB, std::nullopt});
   node.replica.scrub_interval = ChooseValue<Duration>(random, {30s, 24h, 24h});
   return node;
 }
