@@ -35,6 +35,7 @@ StoreStatus GetStoreStatus(const StoreRecord& record, const std::string& node_na
   if (reply->second) {
     store.statistics = reply->second->statistics;
     store.replica_count = reply->second->replicas.size();
+    store.scrub_age_seconds = reply->second->scrub_age_seconds;
   } else {
     store.error = reply->second.error().message;
   }

@@ -77,6 +77,7 @@ struct StoreStatus {
   std::optional<StoreStatistics> statistics;  // Absent if the store did not answer.
   std::string error;                          // Why it did not answer.
   size_t replica_count = 0;
+  std::optional<uint64_t> scrub_age_seconds;  // See GetStatusReply.
 };
 
 struct NodeStatus {

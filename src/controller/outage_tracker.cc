@@ -1,6 +1,7 @@
 #include "controller/outage_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace walbd {
 
@@ -16,7 +17,9 @@ void OutageTracker::Update(TimePoint now, const std::set<uint64_t>& down_store_i
   for (const uint64_t store_id : down_store_ids) outages_.try_emplace(store_id, Outage{now, now});
   update_time_ = now;
   down_node_count_ = down_node_count;
-  is_mass_outage_ = IsMassFault(down_node_count, node_count);
+  const bool was_mass_outage =
+      std::exchange(is_mass_outage_, IsMassFault(down_node_count, node_count));
+  if (was_mass_outage || is_mass_outage_) flaps_.Clear();
 }
 
 void OutageTracker::RestartTimeouts(const std::set<uint64_t>& store_ids) {

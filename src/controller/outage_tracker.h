@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "controller/flap_tracker.h"
 
 namespace walbd {
 
@@ -24,7 +25,8 @@ class OutageTracker {
   // Its product with kMassOutageTimeoutFactor fits a Duration.
   static constexpr Duration kMaxTimeout = std::chrono::years(20);
 
-  explicit OutageTracker(Duration timeout) : timeout_(std::min(timeout, kMaxTimeout)) {}
+  explicit OutageTracker(Duration timeout)
+      : timeout_(std::min(timeout, kMaxTimeout)), flaps_(timeout_) {}
 
   // Records a survey: the unreachable stores that hold members, the number of nodes that they are
   // on, and the number of nodes in the cluster.
@@ -42,6 +44,10 @@ class OutageTracker {
   bool HasLearnerTimedOut(uint64_t store_id) const;
   bool IsMassOutage() const { return is_mass_outage_; }
 
+  // It judges the outages that end before the timeout. Its survey follows each Update.
+  FlapTracker& GetFlaps() { return flaps_; }
+  const FlapTracker& GetFlaps() const { return flaps_; }
+
  private:
   struct Outage {
     TimePoint start_time;
@@ -51,6 +57,7 @@ class OutageTracker {
   Duration GetRemainingTime(TimePoint start_time, Duration timeout) const;
 
   const Duration timeout_;
+  FlapTracker flaps_;
   TimePoint update_time_;
   std::map<uint64_t, Outage> outages_;
   size_t down_node_count_ = 0;

@@ -38,6 +38,9 @@ struct ClusterState {
     const StoreLocation* location = topology.FindStore(member.member.store.store_id);
     return location == nullptr ? NodeMode() : location->node_mode;
   }
+  bool IsUnreliable(const MemberStatus& member) const {
+    return outages.GetFlaps().IsUnreliable(member.member.replica_id);
+  }
 };
 
 // A learner is cheap to replace, so it is given up sooner than a voter. There is no reason to wait
@@ -49,6 +52,7 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
   }
   if (IsLost(member)) return true;
   if (!IsUnreachable(member) && !member.is_write_only) return false;
+  if (cluster.IsUnreliable(member)) return true;
   const uint64_t store_id = member.member.store.store_id;
   if (member.member.role == MemberRole::kLearner)
     return cluster.outages.HasLearnerTimedOut(store_id);
@@ -118,7 +122,8 @@ const MemberStatus* FindMovedVoter(const VolumeStatus& volume, const ReplicaMove
 
 // Returns the voter whose role the learner should take, or null if none needs it. A voter that
 // needs replacement takes precedence over a move. Without a move, one that is merely unreachable
-// qualifies, because a new leader has not yet timed its outage. One that is too slow comes last.
+// qualifies, because a new leader has not yet timed its outage. One that is too slow, or
+// unreliable and back at the moment, comes last.
 const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberStatus& learner,
                                       const ClusterState& cluster) {
   const auto find_voter = [&](auto predicate) {
@@ -138,7 +143,8 @@ const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberSt
   }
   if (voter == nullptr && !volume.record.move) {
     voter = find_voter([&](const MemberStatus& member) {
-      return IsTooSlow(member) && cluster.slow_nodes.HasTimedOut(*member.replica);
+      return cluster.IsUnreliable(member) ||
+             (IsTooSlow(member) && cluster.slow_nodes.HasTimedOut(*member.replica));
     });
   }
   return neighbor == nullptr || neighbor == voter ? voter : nullptr;

@@ -83,6 +83,7 @@ Task<> RepairScheduler::RunSurveys() {
       const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
       placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
+      TrackFlaps(survey);
       TrackSlowNodes(survey);
       QueueWork(survey);
       if (is_confirmed && cache_.GetLossReports().empty()) CollectGarbage(survey);
@@ -147,10 +148,40 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   }
 }
 
+void RepairScheduler::TrackFlaps(const Survey& survey) {
+  const Topology& topology = cache_.GetTopology();
+  FlapTracker& flaps = outages_.GetFlaps();
+  const std::set<std::string> known_node_names = flaps.ListUnreliableNodeNames();
+  const auto is_tracked = [&](const Member& member) {
+    return outages_.IsDown(member.store.store_id) || flaps.HasDeficit(member.replica_id);
+  };
+  flaps.BeginSurvey(loop_.GetTime());
+  for (const auto& [name, record] : cache_.GetVolumes()) {
+    if (record.state == VolumeState::kActive &&
+        std::ranges::any_of(record.layout.members, is_tracked)) {
+      flaps.AddVolume(AssessVolume(record, topology, survey), topology);
+    }
+  }
+  flaps.EndSurvey(cache_.GetNodeCount());
+  for (const auto& [node_name, timeout] : flaps.GetRemainingTimeouts()) {
+    const auto delay = replacement_delays_.find(node_name);
+    if (delay == replacement_delays_.end()) continue;
+    delay->second = std::min(delay->second, std::chrono::ceil<std::chrono::minutes>(timeout));
+  }
+  for (const std::string& node_name : flaps.ListUnreliableNodeNames()) {
+    if (known_node_names.contains(node_name)) continue;
+    loop_.CountEvent("controller.node_unreliable");
+    spdlog::warn("node {} fails repeatedly; replacing its replicas that do not stay current",
+                 node_name);
+  }
+}
+
 void RepairScheduler::TrackSlowNodes(const Survey& survey) {
   const bool was_overloaded = slow_nodes_.IsClusterOverloaded();
   slow_nodes_.Update(loop_.GetTime(), cache_.GetTopology(), survey);
-  placer_.MarkSlowNodes(slow_nodes_.GetSlowNodeNames());
+  std::set<std::string> avoided_node_names = outages_.GetFlaps().ListUnreliableNodeNames();
+  avoided_node_names.merge(std::set(slow_nodes_.GetSlowNodeNames()));
+  placer_.MarkSlowNodes(avoided_node_names);
   if (was_overloaded || !slow_nodes_.IsClusterOverloaded()) return;
   loop_.CountEvent("controller.cluster_overloaded");
   spdlog::warn(

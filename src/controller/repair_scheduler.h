@@ -62,6 +62,7 @@ class RepairScheduler {
   Task<> RunSurveys();
   TimePoint GetNextSurveyTime(TimePoint last_start_time) const;
   void TrackOutages(const Survey& survey);
+  void TrackFlaps(const Survey& survey);
   void TrackSlowNodes(const Survey& survey);
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void CollectGarbage(const Survey& survey);

@@ -34,6 +34,8 @@ class EventLoop {
 
   // Monotonic. It may be cached for the duration of one loop iteration.
   virtual TimePoint GetTime() const = 0;
+  // Only for display, because it may jump. By default it is the monotonic time.
+  virtual Duration GetUnixTime() const { return GetTime().time_since_epoch(); }
   // Unpredictable outside the simulator: used for ids and salts.
   virtual uint64_t GenerateRandom() = 0;
   // Total time that the loop's thread spent on work, without sleeping and unsuccessful polling.

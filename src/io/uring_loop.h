@@ -126,6 +126,9 @@ class UringLoop final : public EventLoop {
   Result<Ring*> GetRing();
 
   TimePoint GetTime() const override;
+  Duration GetUnixTime() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
   uint64_t GenerateRandom() override;
   Duration GetBusyTime() const override { return busy_time_ + other_loops_busy_time_; }
   Duration GetQueueingDelay() const override;

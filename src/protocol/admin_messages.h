@@ -114,6 +114,7 @@ struct GetStatusReply {
   std::string space_shortage;       // Empty unless writes wait until an operator frees space.
   bool is_device_write_only = false;           // It has a `device_fault`, and completes its writes.
   std::vector<uint64_t> witnessed_volume_ids;  // WitnessedHistory::volume_ids.
+  std::optional<uint64_t> scrub_age_seconds;   // Since the end of its last scrub pass, if any.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.statistics, self.replicas, self.recent_blocks_per_second);
@@ -123,6 +124,7 @@ struct GetStatusReply {
     visit(30, self.device_fault);
     visit(31, self.space_shortage);
     visit(39, self.is_device_write_only);
+    visit(75, self.scrub_age_seconds);
     visit(140, self.witnessed_volume_ids);
   }
 };

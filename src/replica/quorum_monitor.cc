@@ -11,7 +11,7 @@ namespace {
 
 // Longer than a writer delays a commit mark.
 constexpr Duration kPollInterval = 75ms;
-constexpr Duration kProbeTimeout = 250ms;
+constexpr Duration kProbeTimeout = 250ms;  // While a write waits.
 // Between the probes for one seq.
 constexpr Duration kProbeInterval = 1s;
 
@@ -40,13 +40,13 @@ Task<> QuorumMonitor::MonitorCommits() {
       SetQuorumLost(false, 0);
     } else if (core_.loop.GetTime() >= next_probe_time || (awaits_commit && seq != probed_seq)) {
       probed_seq = seq;
-      co_await ProbePeers(seq);
+      co_await ProbePeers(seq, awaits_commit ? kProbeTimeout : kPeerTimeout);
       next_probe_time = core_.loop.GetTime() + kProbeInterval;
     }
   }
 }
 
-Task<> QuorumMonitor::ProbePeers(uint64_t seq) {
+Task<> QuorumMonitor::ProbePeers(uint64_t seq, Duration timeout) {
   const VolumeLayout layout = core_.metadata.layout;
   const Member* self = layout.FindMember(core_.GetReplicaId());
   if (self == nullptr || self->role == MemberRole::kLearner) co_return SetQuorumLost(false, 0);
@@ -59,7 +59,7 @@ Task<> QuorumMonitor::ProbePeers(uint64_t seq) {
     GetStatusRequest request;
     request.replica_ids.emplace(1, peer.replica_id);
     const Result<GetStatusReply> reply = co_await core_.context.GetPeers().Call(
-        peer.store, std::move(request), kProbeTimeout, StoreClient::TimeoutStart::kLastTransfer);
+        peer.store, std::move(request), timeout, StoreClient::TimeoutStart::kLastTransfer);
     if (!reply || reply->replicas.size() != 1) continue;
     const ReplicaStatus& status = reply->replicas.front();
     if (status.state == ReplicaState::kResyncing || status.state == ReplicaState::kSuspect)
@@ -69,7 +69,7 @@ Task<> QuorumMonitor::ProbePeers(uint64_t seq) {
     source_replica_id = peer.replica_id;
     source_seq = status.last_position.seq;
   }
-  // Without a source, the copy has nothing to hurry for.
+  // Without a source, a higher priority would gain nothing.
   const bool has_quorum = layout.HasQuorum([&](size_t index) -> bool { return has_entry[index]; });
   SetQuorumLost(!has_quorum && source_replica_id != 0, source_replica_id);
 }

@@ -21,7 +21,7 @@ class QuorumMonitor {
 
  private:
   Task<> MonitorCommits();
-  Task<> ProbePeers(uint64_t seq);
+  Task<> ProbePeers(uint64_t seq, Duration timeout);
   void SetQuorumLost(bool is_lost, uint64_t source_replica_id);
 
   ReplicaCore& core_;

@@ -32,7 +32,7 @@ Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer,
 void Resyncer::StartMonitoringQuorum() {
   quorum_.emplace(core_, [this](uint64_t source_replica_id) {
     if (core_.log.IsSuspect() || core_.loop.GetTime() < next_copy_restart_time_) return;
-    next_copy_restart_time_ = core_.loop.GetTime() + kPeerTimeout;
+    next_copy_restart_time_ = core_.loop.GetTime() + copy_restart_interval_.TakeDelay();
     tasks_.CancelAll();
     tasks_.Spawn(Complete(source_replica_id));
   });
@@ -141,6 +141,8 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();
   core_.resync_base.reset();
+  next_copy_restart_time_ = {};
+  copy_restart_interval_.Reset();
   core_.overruns.RecordResyncEnd(core_.loop.GetTime());
   core_.loop.CountEvent("replica.resync_ended");
   spdlog::info("volume {}: replica {:016x} finished its resync of {} blocks",

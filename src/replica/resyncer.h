@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/backoff.h"
 #include "base/task.h"
 #include "replica/block_copy.h"
 #include "replica/repairer.h"
@@ -46,7 +47,9 @@ class Resyncer {
   std::move_only_function<void()> on_transition_;
   CopyProgress progress_;
   std::optional<QuorumMonitor> quorum_;  // Present while blocks remain to be copied.
+  // A restart loses the batches in flight, which a slow link may need many seconds for.
   TimePoint next_copy_restart_time_;
+  Backoff copy_restart_interval_{kPeerTimeout, std::chrono::minutes(10)};
   TaskGroup tasks_;
 };
 

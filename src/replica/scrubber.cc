@@ -28,6 +28,7 @@ Scrubber::Scrubber(StoreContext& context, const ReplicaMap& replicas, const Repl
       next_pass_time_(loop_.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
   if (!Decode(store_.GetProperty(StoreProperty::kScrubPosition), start_position_))
     start_position_ = {.replica_id = loop_.GenerateRandom()};
+  last_pass_unix_seconds_ = start_position_.last_pass_unix_seconds;
   if (fixed_bytes_per_second_ != 0) tasks_.Spawn(ScrubRepeatedly());
 }
 
@@ -37,8 +38,18 @@ void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
   tasks_.Spawn(ScrubRepeatedly());
 }
 
+std::optional<uint64_t> Scrubber::GetLastPassAgeSeconds() const {
+  if (!last_pass_unix_seconds_) return std::nullopt;
+  return std::max<int64_t>(loop_.GetUnixTime() / 1s - *last_pass_unix_seconds_, 0);
+}
+
+void Scrubber::RecordPassEnd() {
+  last_pass_unix_seconds_ = loop_.GetUnixTime() / 1s;
+  if (store_.GetFormatVersion() >= kFeatureFormatVersion) SavePosition(start_position_);
+}
+
 Task<> Scrubber::ScrubRepeatedly() {
-  while (true) {
+  for (bool is_in_pass = !remaining_replica_ids_.empty();; is_in_pass = true) {
     for (; !remaining_replica_ids_.empty(); remaining_replica_ids_.pop_back()) {
       const auto replica = replicas_.find(remaining_replica_ids_.back());
       if (replica == replicas_.end()) continue;
@@ -47,6 +58,7 @@ Task<> Scrubber::ScrubRepeatedly() {
         position.block = std::exchange(start_position_.block, 0);
       co_await ScrubReplica(*replica->second, position);
     }
+    if (is_in_pass) RecordPassEnd();
     co_await Sleep(loop_, std::max(next_pass_time_ - loop_.GetTime(), Duration::zero()));
     co_await store_.ScrubMetadata();
     save_time_ = loop_.GetTime();
@@ -82,6 +94,13 @@ void Scrubber::SavePositionIfDue(Position position) {
     return;
   }
   save_time_ = now;
+  SavePosition(position);
+}
+
+void Scrubber::SavePosition(Position position) {
+  if (store_.GetFormatVersion() >= kFeatureFormatVersion) {
+    position.last_pass_unix_seconds = last_pass_unix_seconds_;
+  }
   store_.SetProperty(StoreProperty::kScrubPosition, Encode(position), [] {});
 }
 

@@ -25,13 +25,17 @@ class Scrubber {
 
   // Call it after a replica was removed from the map, before returning to the event loop.
   void OnReplicaDeleted(uint64_t replica_id);
+  // Returns the time since the end of the last complete pass, if there was one.
+  std::optional<uint64_t> GetLastPassAgeSeconds() const;
 
  private:
   struct Position {
     uint64_t replica_id = 0;
     uint64_t block = 0;
+    std::optional<int64_t> last_pass_unix_seconds;  // Needs kFeatureFormatVersion.
 
     static void VisitFields(auto& self, auto& visit) { visit(self.replica_id, self.block); }
+    static void VisitExtensions(auto& self, auto& visit) { visit(75, self.last_pass_unix_seconds); }
   };
 
   Task<> ScrubRepeatedly();
@@ -39,6 +43,8 @@ class Scrubber {
   void SetPassRate();
   Task<> WaitForBatch(uint64_t size_bytes);
   void SavePositionIfDue(Position position);
+  void SavePosition(Position position);
+  void RecordPassEnd();
 
   EventLoop& loop_;
   Store& store_;
@@ -54,6 +60,7 @@ class Scrubber {
   // Each pass starts at this replica and wraps around, and the first one at this block. The replica
   // is random if the store has no saved position.
   Position start_position_;
+  std::optional<int64_t> last_pass_unix_seconds_;
   std::vector<uint64_t> remaining_replica_ids_;  // Of this pass. The last one is being scrubbed.
   TaskGroup tasks_;
 };

@@ -90,7 +90,8 @@ Task<> BlockLister::RunListChangedBlocks(uint64_t after_seq, uint64_t through_se
   co_await pacer_.Yield();
   Roaring blocks = co_await CollectUnflushedBlocks(through_seq, first_block, end_block);
   const std::optional<RecentChanges::BlockSets> recent_sets =
-      replica_.recent_changes.FindBlockSets(after_seq);
+      after_seq > replica_.base.changed_after_seq ? replica_.recent_changes.FindBlockSets(after_seq)
+                                                  : std::nullopt;
   std::vector<const Roaring*> flushed_sets;
   if (recent_sets) {
     for (const auto& set : *recent_sets) flushed_sets.push_back(set.get());

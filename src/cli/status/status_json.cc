@@ -136,6 +136,7 @@ Json ToJson(const StoreStatus& store) {
           {"state", GetStoreStateName(store)},
           {"error", store.record.failure.empty() ? store.error : store.record.failure},
           {"replica_count", store.replica_count},
+          {"scrub_age_seconds", store.scrub_age_seconds ? Json(*store.scrub_age_seconds) : Json()},
           {"statistics", store.statistics ? ToJson(*store.statistics) : Json()}};
 }
 

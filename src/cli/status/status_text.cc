@@ -130,6 +130,11 @@ std::string FormatStoreState(const NodeStatus& node, const StoreStatus& store) {
                      node.mode.is_in_maintenance ? ",maintenance" : "");
 }
 
+std::string FormatScrubAge(const StoreStatus& store) {
+  if (!store.scrub_age_seconds) return "never";
+  return FormatDuration(std::chrono::seconds(*store.scrub_age_seconds)) + " ago";
+}
+
 std::string DescribeVolume(const VolumeStatus& volume) {
   if (!volume.problem.empty()) return volume.problem;
   if (!volume.record.move || HasAttachmentProblem(volume)) return DescribeAttachmentProblem(volume);
@@ -167,7 +172,7 @@ std::string FormatClusterStatus(const ClusterStatus& cluster) {
 
 std::string FormatNodeList(std::span<const NodeStatus> nodes) {
   std::vector<TableRow> rows = {{"NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "ALLOCATED",
-                                 "RESERVED", "CAPACITY", "JOURNAL"}};
+                                 "RESERVED", "CAPACITY", "JOURNAL", "SCRUBBED"}};
   for (const NodeStatus& node : nodes) {
     for (const StoreStatus& store : node.stores) {
       TableRow& row =
@@ -178,7 +183,8 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
       row.insert(row.end(),
                  {std::to_string(store.replica_count), FormatSize(usage.allocated_bytes),
                   FormatSize(usage.reserved_bytes), FormatSize(usage.capacity_bytes),
-                  FormatPercentage(usage.journal_unflushed_bytes, usage.journal_size_bytes)});
+                  FormatPercentage(usage.journal_unflushed_bytes, usage.journal_size_bytes),
+                  FormatScrubAge(store)});
     }
   }
   return FormatTable(rows);
