@@ -37,10 +37,13 @@ Task<> QuorumMonitor::MonitorCommits() {
     const uint64_t seq = commit_seq + (awaits_commit ? 1 : 0);
     co_await Sleep(core_.loop, kPollInterval);
     if (get_commit_seq() > commit_seq) {
+      probe_.CancelAll();
       SetQuorumLost(false, 0);
-    } else if (core_.loop.GetTime() >= next_probe_time || (awaits_commit && seq != probed_seq)) {
+    } else if ((awaits_commit && seq != probed_seq) ||
+               (probe_.GetTaskCount() == 0 && core_.loop.GetTime() >= next_probe_time)) {
       probed_seq = seq;
-      co_await ProbePeers(seq, awaits_commit ? kProbeTimeout : kPeerTimeout);
+      probe_.CancelAll();
+      probe_.Spawn(ProbePeers(seq, awaits_commit ? kProbeTimeout : kPeerTimeout));
       next_probe_time = core_.loop.GetTime() + kProbeInterval;
     }
   }

@@ -27,6 +27,7 @@ class QuorumMonitor {
   ReplicaCore& core_;
   std::move_only_function<void(uint64_t)> on_quorum_lost_;
   bool is_quorum_lost_ = false;
+  TaskGroup probe_;
   TaskGroup tasks_;
 };
 
