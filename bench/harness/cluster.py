@@ -47,7 +47,8 @@ class Cluster:
         self.topology = topology
         self.config_path = directory / "walbd.toml"
         self.volume_names: list[str] = []
-        self.node_names: tuple[str, ...] = NODE_NAMES  # Those that receive the load.
+        # Those that receive the load.
+        self.node_names = tuple(f"node{index}" for index in range(topology.node_count))
 
     def is_single_node(self) -> bool:
         return len(self.node_names) == 1
@@ -130,6 +131,8 @@ class Cluster:
 
 def set_config_value(config_path: Path, section: str, key: str, value: int) -> None:
     lines = [line for line in config_path.read_text().splitlines() if not line.startswith(key)]
+    if f"[{section}]" not in lines:
+        lines.append(f"[{section}]")
     lines.insert(lines.index(f"[{section}]") + 1, f"{key} = {value}")
     config_path.write_text("\n".join(lines) + "\n")
 
@@ -137,7 +140,7 @@ def set_config_value(config_path: Path, section: str, key: str, value: int) -> N
 def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
     topology = cluster.topology
     options = ["--gateways", topology.gateway_count, "--journal-size", topology.journal_mib * MIB,
-               *(["--base-port", base_port] if base_port else []),
+               "--nodes", topology.node_count, *(["--base-port", base_port] if base_port else []),
                f"--encrypt-local={str(topology.is_encrypted).lower()}"]
     gateway_threads = topology.gateway_threads
     if topology.has_connection_per_volume:
@@ -147,7 +150,7 @@ def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
             gateway_threads = GATEWAY_THREADS_IN_RELEASE_0_1
     cluster.run_dev_command("up", "--no-start", *options)
     for section, key, value in (("gateway", "threads", gateway_threads),
-                                ("node", "flusher_count", topology.flusher_count)):
+                                ("node", "flusher_count", topology.flusher_count), *topology.settings):
         if value is not None:
             for config_path in cluster.directory.glob(f"{section}*/walbd.toml"):
                 set_config_value(config_path, section, key, value)

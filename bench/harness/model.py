@@ -43,7 +43,7 @@ class Load:
 
 @dataclass(frozen=True)
 class Topology:
-    """A three-node cluster on this machine."""
+    """A cluster on this machine."""
 
     medium: str = "tmpfs"  # Or "disk", or "loop" for loop devices over tmpfs.
     journal_mib: int = DEFAULT_JOURNAL_MIB
@@ -53,6 +53,8 @@ class Topology:
     # None for the server's default.
     gateway_threads: int | None = None
     flusher_count: int | None = None
+    node_count: int = REPLICA_COUNT
+    settings: tuple[tuple[str, str, int], ...] = ()  # A section, a key and a value each.
 
 
 @dataclass(frozen=True)

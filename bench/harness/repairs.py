@@ -108,7 +108,8 @@ def measure_drain(context: Context, row: Row) -> Measurement:
 def measure_scrub(context: Context, row: Row) -> Measurement:
     """Compares a cluster without a scrub with one that scrubs as fast as it may."""
     def measure_with(**settings: int) -> tuple[dict[str, float], Measurement]:
-        topology = replace(row.topology, node_settings=tuple(settings.items()))
+        topology = replace(row.topology,
+                           settings=tuple(("node", key, value) for key, value in settings.items()))
         with start_stepped_load(context, replace(row, topology=topology)) as load:
             metrics, checks = measure_control(load), Measurement()
             load.finish(checks)

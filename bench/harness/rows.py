@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, many_hosts, scenarios, single_node
+from . import ceph, faults, many_hosts, repairs, scenarios, single_node
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -24,6 +24,14 @@ CLOSED_LOOP = Load(volume_count=200, volume_mib=32, depth=1)
 OPEN_LOOP_LATENCY = (Target("write_p99_ms", maximum=many_hosts.P99_LIMIT_MS),
                      Target("write_p99.9_ms", maximum=3), Target("floor_write_p99_ms"))
 CPU_PER_WRITE = (Target("node_us_per_replica_write"), Target("gateway_us_per_write"))
+
+REPAIR_HOSTS = replace(HOSTS, journal_mib=1024)
+FOUR_NODES = replace(REPAIR_HOSTS, node_count=4,
+                     settings=(("controller", "rebalance_delay_seconds", 3600),))
+RESYNCED_VOLUMES = Load(volume_count=200, volume_mib=88)
+REPAIR_LATENCY = (Target("p99_over_control", maximum=2), Target("write_p99_ms"),
+                  Target("control_p99_ms"), Target("write_p99.9_ms"), Target("control_p99.9_ms"),
+                  Target("background_mib_per_second"))
 
 SINGLE_NODE = Topology(gateway_count=0, is_encrypted=True)
 # A node serves a third of the fleet load's reads: 10 for every 70 writes.
@@ -171,6 +179,21 @@ ROWS = (
     Row("slow", "Node at a tenth of its speed for 10 s",
         partial(faults.measure_fault, faults.SLOWDOWN), (*STALLS, Target("recovery_seconds")),
         ceph_scenario=partial(ceph.measure_fault, faults.SLOWDOWN), size_divisor=1),
+
+    Row("repair-resync", "Fleet load during the resync after a 30 s pause", repairs.measure_resync,
+        (*REPAIR_LATENCY, Target("seconds", maximum=15)), FLEET_LOAD, REPAIR_HOSTS, size_divisor=2),
+    Row("repair-drain", "Fleet load during a drain", repairs.measure_drain,
+        (*REPAIR_LATENCY, Target("seconds")), FLEET_LOAD, FOUR_NODES, size_divisor=2),
+    Row("repair-scrub", "Fleet load during a scrub without a pause", repairs.measure_scrub,
+        REPAIR_LATENCY, FLEET_LOAD, REPAIR_HOSTS, size_divisor=2),
+    Row("repair-quorum-two", "Two of 200 resyncing volumes lose their quorum",
+        repairs.measure_outage_of_few,
+        (Target("outage_seconds", maximum=1), Target("others_max_latency_seconds"),
+         Target("resync_seconds")), RESYNCED_VOLUMES, FOUR_NODES),
+    Row("repair-quorum-all", "200 resyncing volumes lose their quorum",
+        repairs.measure_outage_of_all,
+        (Target("outage_over_copy", maximum=1.25), Target("outage_seconds"), Target("copy_seconds"),
+         Target("read_stall_seconds", maximum=1)), RESYNCED_VOLUMES, REPAIR_HOSTS),
 
     Row("quiet", "A volume at 1,000 writes/s beside a bulk writer",
         scenarios.measure_beside_bulk_writer,

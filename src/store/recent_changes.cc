@@ -6,7 +6,7 @@ namespace walbd {
 namespace {
 
 constexpr uint64_t kMinSegmentEntryCount = 64;
-// Bounds the time of a merge. The segments then reach back 3 to 4 million entries, in about 8 MiB.
+// Bounds the time of a merge. The segments then reach back 3 million entries, in about 6 MiB.
 constexpr uint64_t kMaxSegmentEntryCount = uint64_t{1} << 19;
 constexpr size_t kMaxSegmentsPerSize = 3;
 
