@@ -5,7 +5,8 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kMaxInFlightBytes = 32 * kMiB;  // For each kind of work.
+constexpr uint64_t kStoreInFlightBytes = 32 * kMiB;
+constexpr uint64_t kMinShardInFlightBytes = 8 * kMiB;
 constexpr uint64_t kLargeBatchBlocks = 128;
 // Occupies a thread for about 100 µs, for which a client's request may have to wait.
 constexpr uint64_t kSmallBatchBlocks = 32;
@@ -31,8 +32,9 @@ class BackgroundScheduler::Waiter {
     queue_.NotifyFirst();
   }
 
-  Task<> WaitForTurn() {
-    while (queue_.waiters.begin()->first != turn_ || queue_.in_flight_bytes >= kMaxInFlightBytes) {
+  Task<> WaitForTurn(uint64_t max_in_flight_bytes) {
+    while (queue_.waiters.begin()->first != turn_ ||
+           queue_.in_flight_bytes >= max_in_flight_bytes) {
       co_await changed_.Wait();
     }
   }
@@ -53,9 +55,11 @@ void BackgroundScheduler::Releaser::operator()(Queue* queue) const {
   queue->NotifyFirst();
 }
 
-BackgroundScheduler::BackgroundScheduler(EventLoop& loop, std::shared_ptr<BackgroundBudget> budget)
+BackgroundScheduler::BackgroundScheduler(EventLoop& loop, std::shared_ptr<BackgroundBudget> budget,
+                                         uint32_t shard_count)
     : loop_(loop),
       budget_(std::move(budget)),
+      max_in_flight_bytes_(std::max(kStoreInFlightBytes / shard_count, kMinShardInFlightBytes)),
       store_latency_(*budget_, LatencySignal::kStore),
       writer_latency_(*budget_, LatencySignal::kWriter) {}
 
@@ -64,7 +68,7 @@ Task<BackgroundScheduler::Permit> BackgroundScheduler::Acquire(BackgroundWork wo
                                                                const void* flow_id) {
   Queue& queue = queues_[std::to_underlying(work)];
   Waiter waiter(loop_, queue, flow_id);
-  co_await waiter.WaitForTurn();
+  co_await waiter.WaitForTurn(max_in_flight_bytes_);
   const TimePoint now = loop_.GetTime();
   co_await Sleep(loop_, budget_->Reserve(now, work, size_bytes) - now);
   queue.in_flight_bytes += size_bytes;

@@ -29,7 +29,9 @@ class BackgroundScheduler {
   // Its bytes count as in flight until it is destroyed. The scheduler outlives it.
   using Permit = std::unique_ptr<Queue, Releaser>;
 
-  BackgroundScheduler(EventLoop& loop, std::shared_ptr<BackgroundBudget> budget);
+  // A store has `shard_count` schedulers, which divide its limit of bytes in flight.
+  BackgroundScheduler(EventLoop& loop, std::shared_ptr<BackgroundBudget> budget,
+                      uint32_t shard_count);
 
   // Waiters with different values of `flow_id` take turns. Those of one flow keep their order.
   Task<Permit> Acquire(BackgroundWork work, uint64_t size_bytes, const void* flow_id = nullptr);
@@ -65,6 +67,7 @@ class BackgroundScheduler {
 
   EventLoop& loop_;
   const std::shared_ptr<BackgroundBudget> budget_;
+  const uint64_t max_in_flight_bytes_;  // For each kind of work.
   LatencyMonitor store_latency_;
   LatencyMonitor writer_latency_;
   std::array<Queue, std::to_underlying(BackgroundWork::kLast) + 1> queues_;

@@ -328,7 +328,8 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   reply.device_fault = context_.GetStore().DescribeDeviceFault();
   reply.is_device_write_only = context_.GetStore().IsDeviceWriteOnly();
   reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
-  reply.scrub_age_seconds = scrubber_.GetLastPassAgeSeconds();
+  reply.scrub_age_seconds =
+      context_.GetScrubProgress().GetPassAgeSeconds(context_.GetLoop().GetUnixTime());
   if (context_.GetStore().GetShardIndex() == 0) {
     reply.certificate_digest =
         ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));

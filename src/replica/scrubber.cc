@@ -4,7 +4,6 @@
 #include <functional>
 #include <vector>
 
-#include "base/codec.h"
 #include "replica/block_data.h"
 
 namespace walbd {
@@ -25,11 +24,13 @@ Scrubber::Scrubber(StoreContext& context, const ReplicaMap& replicas, const Repl
       interval_(std::max<Duration>(options.scrub_interval, 100ms)),
       fixed_bytes_per_second_(options.scrub_bytes_per_second),
       background_(context.GetBackground()),
+      progress_(context.GetScrubProgress()),
       next_pass_time_(loop_.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
-  if (!Decode(store_.GetProperty(StoreProperty::kScrubPosition), start_position_))
-    start_position_ = {.replica_id = loop_.GenerateRandom()};
-  last_pass_unix_seconds_ = start_position_.last_pass_unix_seconds;
-  if (fixed_bytes_per_second_ != 0) tasks_.Spawn(ScrubRepeatedly());
+  const std::optional<ScrubPosition> position = progress_.GetPosition(store_.GetShardIndex());
+  start_position_ = position ? *position : ScrubPosition{.replica_id = loop_.GenerateRandom()};
+  if (fixed_bytes_per_second_ == 0) return;
+  tasks_.Spawn(ScrubRepeatedly());
+  if (store_.GetShardIndex() == 0) save_task_.Spawn(SaveRepeatedly());
 }
 
 void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
@@ -38,30 +39,19 @@ void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
   tasks_.Spawn(ScrubRepeatedly());
 }
 
-std::optional<uint64_t> Scrubber::GetLastPassAgeSeconds() const {
-  if (!last_pass_unix_seconds_) return std::nullopt;
-  return std::max<int64_t>(loop_.GetUnixTime() / 1s - *last_pass_unix_seconds_, 0);
-}
-
-void Scrubber::RecordPassEnd() {
-  last_pass_unix_seconds_ = loop_.GetUnixTime() / 1s;
-  if (store_.GetFormatVersion() >= kFeatureFormatVersion) SavePosition(start_position_);
-}
-
 Task<> Scrubber::ScrubRepeatedly() {
   for (bool is_in_pass = !remaining_replica_ids_.empty();; is_in_pass = true) {
     for (; !remaining_replica_ids_.empty(); remaining_replica_ids_.pop_back()) {
       const auto replica = replicas_.find(remaining_replica_ids_.back());
       if (replica == replicas_.end()) continue;
-      Position position = {.replica_id = replica->first};
+      ScrubPosition position = {.replica_id = replica->first};
       if (position.replica_id == start_position_.replica_id)
         position.block = std::exchange(start_position_.block, 0);
       co_await ScrubReplica(*replica->second, position);
     }
-    if (is_in_pass) RecordPassEnd();
+    if (is_in_pass) progress_.RecordPassEnd(store_.GetShardIndex(), loop_.GetUnixTime());
     co_await Sleep(loop_, std::max(next_pass_time_ - loop_.GetTime(), Duration::zero()));
     co_await store_.ScrubMetadata();
-    save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
     SetPassRate();
     for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);
@@ -80,31 +70,22 @@ void Scrubber::SetPassRate() {
 }
 
 Task<> Scrubber::WaitForBatch(uint64_t size_bytes) {
-  const TimePoint start_time = std::max(paced_time_, loop_.GetTime());
-  paced_time_ = start_time + Duration(size_bytes * Duration(1s).count() / bytes_per_second_);
-  co_await Sleep(loop_, start_time - loop_.GetTime());
+  const TimePoint now = loop_.GetTime();
+  const Duration duration(size_bytes * Duration(1s).count() / bytes_per_second_);
+  co_await Sleep(loop_, progress_.ReserveBatch(now, duration) - now);
   co_await background_.Acquire(BackgroundWork::kRead, size_bytes, this);
 }
 
 // A restart repeats at most an eighth of the work since the previous one.
-void Scrubber::SavePositionIfDue(Position position) {
-  if (store_.GetShardIndex() != 0) return;  // Only that shard has properties.
-  const TimePoint now = loop_.GetTime();
-  if (now - save_time_ < std::clamp((now - start_time_) / 8, kMinSaveInterval, kMaxSaveInterval)) {
-    return;
+Task<> Scrubber::SaveRepeatedly() {
+  for (const TimePoint start_time = loop_.GetTime();;) {
+    const Duration interval = (loop_.GetTime() - start_time) / 8;
+    co_await Sleep(loop_, std::clamp(interval, kMinSaveInterval, kMaxSaveInterval));
+    progress_.SaveIfChanged(store_);
   }
-  save_time_ = now;
-  SavePosition(position);
 }
 
-void Scrubber::SavePosition(Position position) {
-  if (store_.GetFormatVersion() >= kFeatureFormatVersion) {
-    position.last_pass_unix_seconds = last_pass_unix_seconds_;
-  }
-  store_.SetProperty(StoreProperty::kScrubPosition, Encode(position), [] {});
-}
-
-Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
+Task<> Scrubber::ScrubReplica(Replica& replica, ScrubPosition position) {
   ReplicaCore& core = replica.GetCore();
   for (uint64_t page_block = position.block;
        page_block < core.GetBlockCount() && core.CanServeData();) {
@@ -126,7 +107,7 @@ Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
         if (!data.damaged_indexes.empty()) loop_.CountEvent("replica.scrub_found_damage");
         replica.GetRepairer().AddDamagedBlocks(batch, data);
         batch.clear();
-        SavePositionIfDue({position.replica_id, block + 1});
+        progress_.SetPosition(store_.GetShardIndex(), {position.replica_id, block + 1});
       }
     }
   }

@@ -11,9 +11,7 @@ StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& 
       layout_key_(options.layout_key),
       run_(run),
       peers_(loop, store.GetIdentity().cluster_id),
-      background_(loop, options.budget
-                            ? options.budget
-                            : std::make_shared<BackgroundBudget>(options.resync_bytes_per_second)),
+      background_(loop, run.budget, store.GetShardCount()),
       loop_meter_(loop.GetTime()),
       flusher_meter_(loop.GetTime()),
       ingress_meter_(loop.GetTime()) {}

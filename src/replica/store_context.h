@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/utilization_meter.h"
 #include "io/event_loop.h"
@@ -9,6 +10,7 @@
 #include "protocol/store_client.h"
 #include "replica/background_scheduler.h"
 #include "replica/replica_options.h"
+#include "replica/scrub_progress.h"
 #include "store/store.h"
 
 namespace walbd {
@@ -17,6 +19,8 @@ namespace walbd {
 struct StoreRun {
   uint64_t id = 0;  // See AttachReply.
   StoreProgress initial_progress;
+  std::shared_ptr<ScrubProgress> scrub_progress;
+  std::shared_ptr<BackgroundBudget> budget;
 };
 
 // What the replicas of one shard share.
@@ -28,6 +32,7 @@ class StoreContext {
   Store& GetStore() { return store_; }
   StoreClient& GetPeers() { return peers_; }
   BackgroundScheduler& GetBackground() { return background_; }
+  ScrubProgress& GetScrubProgress() { return *run_.scrub_progress; }
   RequestTotals& GetClientReads() { return client_reads_; }
   IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }

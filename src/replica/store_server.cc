@@ -10,7 +10,12 @@ namespace walbd {
 StoreServer::StoreServer(EventLoop& loop, Store& store, const ReplicaOptions& options,
                          size_t thread_count)
     : loop_(loop),
-      run_{.id = loop.GenerateRandom() | 1, .initial_progress = store.GetProgress()},
+      run_{.id = loop.GenerateRandom() | 1,
+           .initial_progress = store.GetProgress(),
+           .scrub_progress = std::make_shared<ScrubProgress>(store),
+           .budget = options.budget
+                         ? options.budget
+                         : std::make_shared<BackgroundBudget>(options.resync_bytes_per_second)},
       first_shard_(loop, store, options, run_) {
   if (store.GetShardCount() == 1) return;
   router_.emplace(loop, std::min<size_t>(thread_count, store.GetShardCount()),

@@ -21,7 +21,8 @@ enum class StoreProperty : uint8_t {
 inline constexpr size_t kMaxRevocationsAndWitnessSize = 243 * kKiB;
 
 constexpr size_t GetMaxPropertySize(StoreProperty key) {
-  if (key == StoreProperty::kScrubPosition || key == StoreProperty::kJournalDamage) return 64;
+  if (key == StoreProperty::kJournalDamage) return 64;
+  if (key == StoreProperty::kScrubPosition) return 256;  // 64 before kFeatureFormatVersion.
   if (key == StoreProperty::kCatalogWitness) return 48 * kKiB;
   return key == StoreProperty::kRevocations ? 240 * kKiB : 4 * kKiB;
 }

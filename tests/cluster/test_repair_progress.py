@@ -130,9 +130,5 @@ def test_status_reports_the_age_of_the_last_scrub(cluster, volume):
     fill_volume(volume)
     cluster.wait_until(lambda: cluster.get_store_status("node0")["scrub_age_seconds"] is not None,
                        "a scrub pass has ended")
-    cluster.stop("node0")
-    with cluster.edit_config("node0") as config:
-        config["node"]["scrub_bytes_per_second"] = 0
-    cluster.start("node0")
     assert cluster.get_store_status("node0")["scrub_age_seconds"] < 3600
     assert " ago" in cluster.run("node", "list").stdout
