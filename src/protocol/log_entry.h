@@ -49,7 +49,8 @@ enum class EntryKind : uint8_t {
   kWrite,
   kZero,        // Turns `blocks` into holes.
   kEpochStart,  // The first entry of every epoch.
-  kLast = kEpochStart,
+  kSnapshot,    // A marker (protocol/snapshot_info.h). It needs kFeatureFormatVersion.
+  kLast = kSnapshot,
 };
 
 struct LogEntry {
@@ -61,18 +62,21 @@ struct LogEntry {
   uint64_t generation = 0;   // kEpochStart: the layout generation that the writer attached under.
   Buffer payload;            // kWrite: the blocks. It travels apart from the encoded fields.
 
+  // If not, the entry has `session_id` and `generation` in place of `blocks`.
+  bool HasBlocks() const { return kind <= EntryKind::kZero; }
+
   // The entry's share of windows, reserves and the throttle, in blocks.
   uint32_t GetCost() const {
     if (kind == EntryKind::kWrite) return blocks.count;
-    return kind == EntryKind::kZero ? 1 : 0;
+    return kind == EntryKind::kEpochStart ? 0 : 1;
   }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.position, self.kind);
-    if (self.kind == EntryKind::kEpochStart) {
-      visit(self.session_id, self.generation);
-    } else {
+    if (self.HasBlocks()) {
       visit(self.blocks, self.checksums);
+    } else {
+      visit(self.session_id, self.generation);
     }
   }
 };

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/checksum.h"
+#include "protocol/snapshot_info.h"
 
 namespace walbd {
 namespace {
@@ -45,7 +46,9 @@ Status ValidateEntryFields(const LogEntry& entry, LogPosition previous, uint64_t
   if (entry.position.seq != previous.seq + 1 || !has_valid_epoch) {
     return reject(fmt::format("cannot follow ({}, {})", previous.epoch, previous.seq));
   }
-  if (!is_epoch_start && (entry.blocks.count == 0 || !entry.blocks.IsWithin(block_count))) {
+  if (entry.kind == EntryKind::kSnapshot && GetSnapshotId(entry) == 0)
+    return reject("has no snapshot id");
+  if (entry.HasBlocks() && (entry.blocks.count == 0 || !entry.blocks.IsWithin(block_count))) {
     return reject("has an empty or out-of-range block range");
   }
   const size_t data_block_count = entry.kind == EntryKind::kWrite ? entry.blocks.count : 0;

@@ -9,6 +9,7 @@
 
 #include "protocol/log_entry.h"
 #include "store/checksum_format.h"
+#include "store/snapshot_format.h"
 
 namespace walbd {
 
@@ -60,13 +61,15 @@ struct ReplicaCheckpoint {
   // The change record covers the entries in (changed_after_seq, flushed_seq].
   uint64_t changed_after_seq = 0;
   bool is_change_record_cleared = false;
-  std::vector<BlockRange> changed_blocks;  // Added after any clearing.
+  std::vector<BlockRange> changed_blocks;       // Added after any clearing.
+  std::optional<SnapshotCheckpoint> snapshots;  // It needs kFeatureFormatVersion.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.settings, self.flushed_seq, self.flushed_epoch, self.spill,
           self.mappings, self.changed_after_seq, self.is_change_record_cleared,
           self.changed_blocks);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(80, self.snapshots); }
 };
 
 // What the journal's own records change.

@@ -34,6 +34,7 @@ Task<> AppendFullReplica(StoreCore& core, ReplicaRecord& replica, RecordBuilder&
   std::vector<std::vector<uint8_t>> departure_records;
   const bool is_departing = replica.is_departing;
   base.changes = {.settings = base.settings, .spill = base.spill};
+  if (replica.snapshots) base.changes.snapshots = replica.snapshots->MakeFullCheckpoint();
   std::optional<uint32_t> index = replica.extents.FindNextIndex(0);
   for (uint64_t block = 0; index || block < base.settings.block_count;) {
     std::vector<ExtentMapping>& mappings = base.changes.mappings;

@@ -58,6 +58,11 @@ Task<> ExtentReclaimer::DiscardReplica(std::shared_ptr<ReplicaRecord> replica) {
   const ExtentMap& extents = replica->extents;
   for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
     co_await core_.region.DiscardExtent(extents.Find(*index)->extent);
+  std::vector<uint32_t> snapshot_extents;
+  if (replica->snapshots)
+    replica->snapshots->VisitOwnedExtents(
+        [&](uint32_t extent) { snapshot_extents.push_back(extent); });
+  for (const uint32_t extent : snapshot_extents) co_await core_.region.DiscardExtent(extent);
   replica->ReportDeletion();
 }
 

@@ -21,6 +21,11 @@ class ReplicaPlanner {
   void PlanDiscard(BlockRange blocks);
 
  private:
+  // A snapshot reads the block region once its marker is flushed, and needs the version before it.
+  bool MaySupersede(uint64_t seq) const {
+    return seq <= replica_.stable_seq &&
+           (!replica_.snapshots || seq < replica_.snapshots->FindMarkerAfter(replica_.flushed_seq));
+  }
   void PlanEntryBlock(const StoredEntry& stored, size_t index);
   void PlanCopiedBlock(uint64_t block, uint32_t checksum, const Buffer& source,
                        size_t source_offset);
@@ -49,7 +54,7 @@ void ReplicaPlanner::PlanEntryBlocks(const StoredEntry& stored) {
     const uint64_t block = entry.blocks.first + index;
     // Recovery also knows a newer stable version, so this one is never needed.
     const uint64_t newest_seq = may_be_superseded ? replica_.dirty_map.Find(block) : seq;
-    if (newest_seq > seq && newest_seq <= replica_.stable_seq) continue;
+    if (newest_seq > seq && MaySupersede(newest_seq)) continue;
     PlanEntryBlock(stored, index);
   }
 }

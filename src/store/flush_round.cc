@@ -46,6 +46,11 @@ Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
     result_.freed_extents.add(extents.Find(*index)->extent);
     if (pacer_.CountWork(1)) co_await pacer_.Yield();
   }
+  if (replica.snapshots) {
+    replica.snapshots->VisitOwnedExtents(
+        [this](uint32_t extent) { result_.freed_extents.add(extent); });
+    replica.snapshots->reserve.ReleaseExtents(core_.region);
+  }
   while (replica.TryFreeEntry(UINT64_MAX) || replica.flushed_seq < replica.commit_seq) {
     if (replica.flushed_seq < replica.commit_seq)
       replica.dirty_map.Remove(replica.GetEntry(++replica.flushed_seq).entry);
@@ -118,6 +123,11 @@ void FlushRound::SelectEntries(ReplicaFlush& flush) const {
   const auto end = std::ranges::partition_point(replica.entries, is_passed);
   const uint64_t last_seq = replica.freed_seq + (end - replica.entries.begin());
   flush.flush_through_seq = std::min(last_seq, replica.stable_seq);
+  // An entry beyond the limit was unstable at the start of the round, so it fits in the spill.
+  if (replica.snapshots) {
+    flush.flush_through_seq = std::min(
+        flush.flush_through_seq, std::max(replica.snapshots->GetFlushLimit(), replica.flushed_seq));
+  }
   const auto add_unstable_entry = [&flush](const StoredEntry& stored) {
     flush.unstable_entries.push_back(stored.entry);
     std::ranges::copy(stored.hashes, std::back_inserter(flush.unstable_hashes));

@@ -30,6 +30,8 @@ class FlushRound {
   void AddBatch(const Batch& batch);
   // Serves the replica's copy and flush requests too.
   void AddReplica(ReplicaRecord& replica);
+  // No checkpoint refers to `extents` any more.
+  void AddFreedExtents(const Roaring& extents) { result_.freed_extents |= extents; }
   size_t GetReplicaCount() const { return replicas_.size(); }
 
   // Ends by handing the round to the checkpointer.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "store/flush_round.h"
+#include "store/snapshot_preserver.h"
 
 namespace walbd {
 namespace {
@@ -39,6 +40,14 @@ bool IsCopyBehindJournal(const ReplicaRecord& replica) {
   return !replica.copy_requests.empty() &&
          (!replica.base.exists ||
           replica.base.flushed_seq < replica.copy_requests.front().copier->base_seq);
+}
+
+bool HasSnapshotEdits(const ReplicaRecord& replica) {
+  return replica.snapshots && !replica.snapshots->edits.empty();
+}
+
+bool HasBlockRequests(const ReplicaRecord& replica) {
+  return !replica.copy_requests.empty() || !replica.flush_requests.empty();
 }
 
 bool HasUnstableEntry(const Batch& batch) {
@@ -110,18 +119,20 @@ Flusher::Urgency Flusher::GetRequestUrgency() {
   if (!std::exchange(may_have_requests_, false)) return urgency;
   for (const auto& replica : core_.replicas) {
     if (replica->is_departing) continue;
-    const bool has_copies = !replica->copy_requests.empty();
-    may_have_requests_ |= has_copies || !replica->flush_requests.empty() || replica->is_deleted;
+    const bool has_edits = HasSnapshotEdits(*replica);
+    may_have_requests_ |= HasBlockRequests(*replica) || has_edits || replica->is_deleted;
     const auto is_ready = [&replica](const FlushRequest& request) {
       return request.seq <= replica->stable_seq;
     };
     const bool has_flush = std::ranges::any_of(replica->flush_requests, is_ready);
     // These are behind batches that the flusher has yet to take.
-    if ((has_flush || replica->is_deleted || IsCopyBehindJournal(*replica)) &&
+    if ((has_flush || replica->is_deleted || IsCopyBehindJournal(*replica) ||
+         (has_edits && !replica->IsBaseCurrent())) &&
         core_.journal.PeekBatch() != nullptr) {
       return Urgency::kWholePrefix;
     }
-    if ((has_flush && replica->base.exists) || CanServeCopies(*replica))
+    if ((has_flush && replica->base.exists) || (has_edits && replica->IsBaseCurrent()) ||
+        CanServeCopies(*replica))
       urgency = Urgency::kStablePrefix;
   }
   return urgency;
@@ -161,29 +172,47 @@ void Flusher::StartRoundIfDue() {
   tasks_.Spawn(RunRound(start_time, may_spill));
 }
 
-Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
-  round_start_time_ = start_time;
-  FlushRound round(core_, checkpointer_, core_.shared->StartRound(), start_time);
+Task<size_t> Flusher::SelectBatches(bool may_spill, SnapshotPreserver& preserver) {
   const uint64_t start_position = core_.flushed_state.position;
   const uint64_t max_size =
       std::min(kMaxRoundSize, core_.superblock.journal_size / kMinRoundsPerJournal);
   const uint64_t max_checkpoint_size =
       core_.superblock.checkpoint_log_size / kMinRoundsPerCheckpointLog;
   uint64_t checkpoint_size = 0;
-  while (const Batch* batch = core_.journal.PeekBatch()) {
+  size_t batch_count = 0;
+  for (; const Batch* batch = core_.journal.PeekBatch(batch_count); ++batch_count) {
     if (batch->position - start_position >= max_size || checkpoint_size >= max_checkpoint_size ||
         (!may_spill && HasUnstableEntry(*batch))) {
       break;
     }
     checkpoint_size += EstimateCheckpointSize(*batch);
-    const size_t touch_count = batch->touches.size();
+    for (const Batch::Touch& touch : batch->touches) {
+      if (touch.replica->snapshots) preserver.AddReplica(*touch.replica, touch.last_seq);
+    }
+    if (core_.flush_pacer.CountWork(batch->touches.size() / 8)) co_await core_.flush_pacer.Yield();
+  }
+  co_return batch_count;
+}
+
+Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
+  round_start_time_ = start_time;
+  FlushRound round(core_, checkpointer_, core_.shared->StartRound(), start_time);
+  SnapshotPreserver preserver(core_, checkpointer_);
+  const size_t batch_count = co_await SelectBatches(may_spill, preserver);
+  for (auto replica = core_.replicas.begin(); may_have_requests_ && replica != core_.replicas.end();
+       ++replica) {
+    if ((*replica)->snapshots && (HasBlockRequests(**replica) || HasSnapshotEdits(**replica)))
+      preserver.AddReplica(**replica, 0);
+  }
+  if (!preserver.IsEmpty()) round.AddFreedExtents(co_await preserver.Run());
+  for (size_t index = 0; index < batch_count; ++index) {
+    const size_t touch_count = core_.journal.PeekBatch()->touches.size();
     round.AddBatch(core_.journal.TakeBatch());
     if (core_.flush_pacer.CountWork(1 + touch_count / 4)) co_await core_.flush_pacer.Yield();
   }
   for (auto replica = core_.replicas.begin(); may_have_requests_ && replica != core_.replicas.end();
        ++replica) {
-    if (!(*replica)->copy_requests.empty() || !(*replica)->flush_requests.empty())
-      round.AddReplica(**replica);
+    if (HasBlockRequests(**replica)) round.AddReplica(**replica);
   }
   last_replica_count_ = round.GetReplicaCount();
   co_await round.Run();

@@ -7,6 +7,8 @@
 
 namespace walbd {
 
+class SnapshotPreserver;
+
 // Decides when the next flush round starts and how much of the journal it takes. It needs no peer,
 // no writer and no journal space to free the journal, and drains it without being asked.
 class Flusher {
@@ -18,7 +20,7 @@ class Flusher {
   void OnDurable() {
     if (tasks_.GetTaskCount() == 0) check_timer_.Defer();
   }
-  // A replica has a copy request, a flush request or a deletion to complete.
+  // A replica has a copy request, a flush request, a SnapshotEdit or a deletion to complete.
   void OnRequest() {
     may_have_requests_ = true;
     check_timer_.Defer();
@@ -39,6 +41,8 @@ class Flusher {
   void StartRoundIfDue();
   // Starts a round, even an empty one, if the flusher is idle.
   void RequestRound();
+  // Returns the number of batches for the next round, and adds their replicas to `preserver`.
+  Task<size_t> SelectBatches(bool may_spill, SnapshotPreserver& preserver);
   Task<> RunRound(TimePoint start_time, bool may_spill);
 
   StoreCore& core_;

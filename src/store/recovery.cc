@@ -118,7 +118,8 @@ Status Recovery::ClaimExtents() {
     DisownExtents(core_, *replica);
     replica->base.spill = {.extents = replica->base.spill.extents};
   }
-  if (!shared_.extents.Claim(extents.mapped) || !shared_.extents.Claim(extents.spill)) {
+  if (!shared_.extents.Claim(extents.mapped) || !shared_.extents.Claim(extents.spill) ||
+      !shared_.extents.Claim(extents.preserved)) {
     return MakeError(ErrorCode::kCorruption,
                      "an extent map is inconsistent: an extent is out of range or used twice");
   }

@@ -32,6 +32,8 @@ Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes, ReplicaRecord& replica
       !std::ranges::all_of(changes.changed_blocks, is_in_range)) {
     return MakeInconsistencyError("the checkpoint", changes.replica_id);
   }
+  if (changes.snapshots && !replica.GetSnapshotState().ApplyCheckpoint(*changes.snapshots))
+    return MakeInconsistencyError("the snapshot list", changes.replica_id);
   if (changes.is_change_record_cleared) base.changed_blocks = Roaring();
   for (const BlockRange& range : changes.changed_blocks) AddRange(base.changed_blocks, range);
   for (const auto& [logical_index, extent] : changes.mappings) {
@@ -55,6 +57,10 @@ bool ListExtents(const ReplicaRecord& replica, CheckpointedExtents& extents) {
   for (auto index = map.FindNextIndex(0); index; index = map.FindNextIndex(*index + 1)) {
     const MappedExtent& mapped = *map.Find(*index);
     if (mapped.is_checkpointed) is_valid &= extents.mapped.addChecked(mapped.extent);
+  }
+  if (replica.snapshots) {
+    replica.snapshots->VisitOwnedExtents(
+        [&](uint32_t extent) { is_valid &= extents.preserved.addChecked(extent); });
   }
   return is_valid;
 }

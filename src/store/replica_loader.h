@@ -21,6 +21,7 @@ Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes, ReplicaRecord& replica
 struct CheckpointedExtents {
   Roaring mapped;  // They have checksum pages.
   Roaring spill;
+  Roaring preserved;  // Of snapshots.
 };
 
 // Adds those of `replica` to `extents`. Returns false if one is there already, or if the spill has

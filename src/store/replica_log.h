@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "protocol/log_entry.h"
+#include "store/snapshot_set.h"
 
 namespace walbd {
 
@@ -159,6 +160,8 @@ class ReplicaLog {
   // Reads the stored checksums of [first_block, end_block) that memory has too, and starts to
   // restore those that are damaged. A read of the blocks does not see such damage until a restart.
   virtual void VerifyChecksumPages(uint64_t first_block, uint64_t end_block, Callback<> done) = 0;
+
+  virtual SnapshotSet& GetSnapshots() = 0;
 };
 
 }  // namespace walbd

@@ -72,7 +72,10 @@ Task<Result<ReplicaRecord*>> ImportReplica(StoreCore& core, Flusher& flusher,
 
   if (Status allowed = core.CheckReplicaLimit(); !allowed)
     co_return std::unexpected(std::move(allowed.error()));
-  if (!core.region.CanMapExtents(replica->extents, ListWrittenRanges(spill->entries)))
+  // Both shards withhold its spill reserve for a time, which must not displace that of snapshots.
+  if (!core.region.TryHoldExtents(
+          kSpillExtentCount +
+          CountUnmappedExtents(replica->extents, ListWrittenRanges(spill->entries))))
     co_return MakeError(ErrorCode::kNoSpace, "the block region is full");
   for (const HomePageVersion& home_page : transfer.home_pages) checksums.Restore(home_page.extent);
   for (StoredEntry& stored : spill->entries)
@@ -87,7 +90,7 @@ Task<Result<ReplicaRecord*>> ImportReplica(StoreCore& core, Flusher& flusher,
 
 void DisownExtents(StoreCore& core, ReplicaRecord& replica) {
   const CheckpointedExtents extents = ListOwnExtents(replica);
-  core.region.DisownExtents(extents.mapped | extents.spill);
+  core.region.DisownExtents(extents.mapped | extents.spill | extents.preserved);
   replica.has_moved = true;
 }
 

@@ -18,6 +18,7 @@
 #include "store/payload_hashes.h"
 #include "store/recent_changes.h"
 #include "store/replica_log.h"
+#include "store/snapshot_state.h"
 #include "store/throttle_account.h"
 
 namespace walbd {
@@ -96,6 +97,14 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   StoredEntry& GetEntry(uint64_t seq) { return entries[GetEntryIndex(seq)]; }
   const StoredEntry& GetEntry(uint64_t seq) const { return entries[GetEntryIndex(seq)]; }
 
+  // Whether the flusher has passed the replica's creation and its last ResetLog.
+  bool IsBaseCurrent() const { return base.exists && base.flushed_seq >= reset_seq; }
+  // Creates `snapshots` if it is null.
+  SnapshotState& GetSnapshotState() {
+    if (!snapshots) snapshots = std::make_unique<SnapshotState>();
+    return *snapshots;
+  }
+
   // Starts to load what the extent map and the dirty map hold for the first block of `entry`.
   void PrefetchSlots(const LogEntry& entry) const {
     __builtin_prefetch(extents.FindSlot(entry.blocks.first / kExtentBlocks));
@@ -141,7 +150,8 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   bool has_moved = false;  // Another shard has it, and its checkpointed extents.
   std::vector<std::vector<uint8_t>> departure_records;  // Of the last full checkpoint.
   bool is_in_round = false;
-  bool is_blocked = false;  // It waits in StoreCore::blocked_replicas.
+  bool is_blocked = false;                   // It waits in StoreCore::blocked_replicas.
+  std::unique_ptr<SnapshotState> snapshots;  // Null until the first marker or import.
   JournalCursor journal_cursor;
   ThrottleAccount throttle_account{id, observer};
 

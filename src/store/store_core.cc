@@ -15,6 +15,9 @@ uint64_t CountPromisedExtents(const StoreCore& core) {
     extent_count += replica->settings.is_suspect
                         ? replica->extents.GetCount() + kSpillExtentCount
                         : CountReservedExtents(replica->GetReservedBlockCount());
+    if (!replica->snapshots) continue;
+    extent_count += replica->snapshots->CountExtents();
+    if (!replica->settings.is_suspect) extent_count += replica->snapshots->CountGrowthExtents();
   }
   return extent_count;
 }
@@ -69,6 +72,8 @@ void StoreCore::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
       ++region.MapExtent(replica.extents, logical_index).pending_write_count;
     });
   }
+  if (replica.snapshots || stored.entry.kind == EntryKind::kSnapshot) [[unlikely]]
+    replica.GetSnapshotState().AddEntry(stored.entry, replica.extents, region);
   replica.AddEntry(std::move(stored));
 }
 

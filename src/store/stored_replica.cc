@@ -94,10 +94,13 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
   if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
     core_.loop.CountEvent("store.unstable_limit");
     core_.journal.AddPendingCommits();
-  } else if (entry.kind == EntryKind::kZero &&
+  } else if (entry.kind != EntryKind::kWrite &&
              core_.journal.GetEntryCount() >= core_.journal.GetMaxEntryCount()) {
     core_.loop.CountEvent("store.entry_limit");
     core_.journal.AddPendingCommits();
+  } else if (record_.snapshots &&
+             !record_.snapshots->TryAdmit(entry, record_.extents, core_.region)) {
+    core_.loop.CountEvent("store.no_snapshot_space");
   } else if (entry.kind == EntryKind::kWrite &&
              !core_.region.CanMapExtents(record_.extents, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
@@ -113,6 +116,7 @@ void StoredReplica::Append(const LogEntry& entry) {
   core_.AddEntry(record_, core_.journal.AddEntry(record_.id, entry));
   core_.journal.TouchOpenBatch(record_);
   core_.statistics.appended_blocks += entry.checksums.size();
+  if (entry.kind == EntryKind::kSnapshot) snapshots_.OnStateCreated();
 }
 
 void StoredReplica::Commit(uint64_t seq) {

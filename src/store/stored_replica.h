@@ -9,6 +9,7 @@
 #include "store/replica_log.h"
 #include "store/replica_reader.h"
 #include "store/store_core.h"
+#include "store/stored_snapshot_set.h"
 
 namespace walbd {
 
@@ -92,6 +93,7 @@ class StoredReplica final : public ReplicaLog {
   void VerifyChecksumPages(uint64_t first_block, uint64_t end_block, Callback<> done) override {
     verifier_.VerifyPages(first_block, end_block, std::move(done));
   }
+  SnapshotSet& GetSnapshots() override { return snapshots_; }
 
  private:
   // Drops the observer and the requests, and every callback that has not run.
@@ -104,6 +106,7 @@ class StoredReplica final : public ReplicaLog {
   ReplicaReader reader_;
   BlockLister lister_;
   PageVerifier verifier_{core_, record_};
+  StoredSnapshotSet snapshots_{core_, flusher_, record_};
 };
 
 }  // namespace walbd

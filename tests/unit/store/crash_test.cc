@@ -35,7 +35,8 @@ HarnessOptions MakeOptions(uint64_t seed, uint32_t shard_count) {
 
 class CrashRun {
  public:
-  CrashRun(uint64_t seed, uint32_t shard_count) : harness_(MakeOptions(seed, shard_count)) {}
+  CrashRun(const HarnessOptions& options, ModelOptions model_options)
+      : harness_(options), model_options_(model_options) {}
 
   void Run() {
     for (int boot = 0; boot < kBootCount && !testing::Test::HasFailure(); ++boot) {
@@ -96,7 +97,7 @@ class CrashRun {
     const Result<ReplicaLog*> log =
         harness_.GetShard(GenerateShardIndex())
             .CreateReplica(++last_replica_id_, 1 + GenerateBelow(ReplicaModel::kMaxBlockCount), {});
-    if (log) models_.emplace_back(harness_, **log);
+    if (log) models_.emplace_back(harness_, **log, model_options_);
   }
 
   void RunOperations() {
@@ -175,6 +176,7 @@ class CrashRun {
   }
 
   StoreHarness harness_;
+  const ModelOptions model_options_;
   std::list<ReplicaModel> models_;
   std::list<ReplicaModel> deleted_models_;  // Their deletion is not known to be durable.
   std::list<ReplicaModel> moving_models_;
@@ -182,15 +184,29 @@ class CrashRun {
   uint64_t last_replica_id_ = 0;
 };
 
-void RunCrashSeeds(uint32_t shard_count, std::vector<const char*> expected_events) {
+// The snapshots fill the device of an odd seed. A large journal has several markers in a round.
+HarnessOptions MakeSnapshotOptions(uint64_t seed, uint32_t shard_count) {
+  HarnessOptions options = MakeOptions(seed, shard_count);
+  const uint64_t added_journal_size = seed % 5 < 2 ? 28 * kMiB : 0;
+  options.journal_size += added_journal_size;
+  options.device_size += 48 * kMiB + shard_count * added_journal_size;
+  return options;
+}
+
+void RunCrashSeeds(uint32_t shard_count, std::vector<const char*> expected_events,
+                   bool has_snapshots = false) {
   spdlog::set_level(spdlog::level::critical);
   const uint64_t first_seed = GetEnvironmentNumber("WALBD_FIRST_SEED", 1);
   const uint64_t seed_count = GetEnvironmentNumber("WALBD_SEED_COUNT", 30);
   sim::EventCounts event_counts;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    CrashRun run(seed, shard_count);
+    const bool has_resets = !has_snapshots || seed / 2 % 2 == 0;
+    CrashRun run((has_snapshots ? MakeSnapshotOptions : MakeOptions)(seed, shard_count),
+                 {.has_snapshots = has_snapshots, .has_resets = has_resets});
     run.Run();
+    // Only an import may invalidate what admission has relied on.
+    EXPECT_TRUE(has_resets || !run.GetEventCounts().contains("store.snapshot_out_of_space"));
     if (testing::Test::HasFailure()) return;
     for (const auto& [name, count] : run.GetEventCounts()) event_counts[name] += count;
   }
@@ -208,6 +224,19 @@ TEST(CrashTest, S4S8S12RecoveryYieldsADurablePrefixOfTheMutations) { RunCrashSee
 
 TEST(CrashTest, S4S8S12ShardsAndMovesKeepADurablePrefixOfTheMutations) {
   RunCrashSeeds(3, {"store.split", "store.replica_moved", "store.move_resumed"});
+}
+
+TEST(CrashTest, P9SnapshotsKeepTheContentAtTheirMarkers) {
+  RunCrashSeeds(1,
+                {"store.snapshot_created", "store.snapshot_marker_ignored",
+                 "store.snapshot_index_loaded", "store.snapshot_extent_adopted",
+                 "store.snapshot_merge_adopted", "store.snapshot_merge_copied",
+                 "store.snapshot_merged", "store.no_snapshot_space", "model.snapshot_imported"},
+                /*has_snapshots=*/true);
+}
+
+TEST(CrashTest, P9SnapshotsMoveBetweenShards) {
+  RunCrashSeeds(3, {"store.replica_moved", "store.snapshot_merged"}, /*has_snapshots=*/true);
 }
 
 }  // namespace

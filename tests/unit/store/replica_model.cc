@@ -46,8 +46,14 @@ bool ModelState::Matches(const ReplicaLog& log) const {
          std::ranges::equal(log.GetMetadata(), metadata) && log.IsSuspect() == is_suspect;
 }
 
-ReplicaModel::ReplicaModel(StoreHarness& harness, ReplicaLog& log)
-    : harness_(harness), log_(&log), replica_id_(log.GetReplicaId()), next_tag_(replica_id_ << 32) {
+ReplicaModel::ReplicaModel(StoreHarness& harness, ReplicaLog& log, ModelOptions options)
+    : harness_(harness),
+      log_(&log),
+      replica_id_(log.GetReplicaId()),
+      next_tag_(replica_id_ << 32),
+      has_resets_(options.has_resets) {
+  if (options.has_snapshots)
+    snapshots_.emplace(harness, log, [this]() -> const ModelState& { return GetState(); });
   states_.push_back({.block_count = log.GetBlockCount(),
                      .base_tags = std::make_shared<Tags>(kMaxBlockCount, kHoleTag)});
   log.SetObserver(this);
@@ -86,6 +92,7 @@ BlockRange ReplicaModel::GenerateRange(uint64_t max_count) {
 }
 
 void ReplicaModel::RunRandomOperation() {
+  if (snapshots_ && GenerateBelow(4) == 0) return RunSnapshotOperation();
   const uint64_t choice = GenerateBelow(100);
   const uint64_t last_seq = log_->GetLastPosition().seq;
   if (choice < 10) return StartRead();
@@ -108,7 +115,8 @@ void ReplicaModel::Append(LogEntry entry) {
   if (entry.kind == EntryKind::kEpochStart) entry.position.epoch = next_epoch_++;
   if (!log_->TryAdmit(entry)) return;
   log_->Append(entry);
-  AddState().entries.push_back({entry.position, entry.kind, entry.blocks, next_tag_});
+  AddState().entries.push_back(
+      {entry.position, entry.kind, entry.blocks, next_tag_, entry.generation});
   next_tag_ += entry.checksums.size();
 }
 
@@ -119,6 +127,37 @@ void ReplicaModel::AppendRandomEntries() {
   for (uint64_t count = 1 + GenerateBelow(4); count > 0; --count) {
     Append(MakeWrite(GenerateRange(choice < 9 ? kMaxEntryBlocks : 2), next_tag_));
   }
+}
+
+void ReplicaModel::RunSnapshotOperation() {
+  const uint64_t choice = GenerateBelow(100);
+  if (choice < 50) return snapshots_->StartRead(GenerateRange(choice < 25 ? 8 : 256));
+  if (choice < 60) return snapshots_->StartChangeCheck();
+  if (choice < 60 + 3 * std::min<size_t>(snapshots_->CountSnapshots(), 5))
+    return snapshots_->StartDeletion();
+  if (is_resetting_) return;
+  if (choice < 85) return AppendMarker();
+  if (choice < 92) {
+    if (is_copying_) return;
+    copier_.reset();
+    return snapshots_->StartImport();
+  }
+  // A delta adopts only an extent that is nearly full, and has no unflushed write.
+  const uint64_t first = RoundDown(GenerateBelow(GetState().block_count), kExtentBlocks);
+  const uint64_t end = std::min(first + kExtentBlocks, GetState().block_count);
+  for (uint64_t block = first; block < end; block += kMaxEntryBlocks)
+    Append(MakeWrite({block, std::min<uint32_t>(kMaxEntryBlocks, end - block)}, next_tag_));
+  if (choice < 97) return;
+  log_->Commit(log_->GetLastPosition().seq);
+  harness_.simulation.RunFor(200ms);
+  AppendMarker();
+  Append(MakeZero({first, static_cast<uint32_t>(end - first)}));
+  log_->Commit(log_->GetLastPosition().seq);
+  harness_.simulation.RunFor(GenerateBelow(200) * 1ms);
+}
+
+void ReplicaModel::AppendMarker() {
+  if (harness_.store->GetFormatVersion() >= kFeatureFormatVersion) Append(snapshots_->MakeMarker());
 }
 
 // A new epoch follows, so that a position identifies its entry.
@@ -155,7 +194,7 @@ void ReplicaModel::RequestDurability() {
 }
 
 void ReplicaModel::StartReset() {
-  if (is_copying_) return;
+  if (is_copying_ || !has_resets_) return;
   is_resetting_ = true;
   copier_.reset();
   log_->Commit(log_->GetLastPosition().seq);
@@ -163,6 +202,7 @@ void ReplicaModel::StartReset() {
 }
 
 void ReplicaModel::FinishReset() {
+  if (snapshots_) snapshots_->OnReset();
   ModelState& state = AddState();
   const uint64_t last_seq = state.GetLastPosition().seq;
   state.base_tags = std::make_shared<Tags>(state.GetTags({0, kMaxBlockCount}, last_seq));
@@ -280,6 +320,7 @@ void ReplicaModel::CheckChangedBlocks() {
 void ReplicaModel::Detach() {
   copier_.reset();
   is_copying_ = is_resetting_ = false;
+  if (snapshots_) snapshots_->Detach();
 }
 
 void ReplicaModel::Recover(ReplicaLog& log) {
@@ -293,6 +334,7 @@ void ReplicaModel::Recover(ReplicaLog& log) {
   MarkDurable(first_state_index_);
   ASSERT_GE(log.GetCommitSeq(), stable_seq_);
   EXPECT_EQ(log.GetDurableSeq(), log.GetLastPosition().seq);
+  if (snapshots_) snapshots_->Recover(log);
   log.SetObserver(this);
   Append(MakeEpochStart());
 }
@@ -313,6 +355,9 @@ void ReplicaModel::Verify() {
     ASSERT_TRUE(entries && !entries->empty());
     for (const LogEntry& entry : *entries) ExpectSameEntry(entry, state.GetEntry(++seq));
   }
+  if (!snapshots_) return;
+  copier_.reset();
+  snapshots_->Verify();
 }
 
 }  // namespace walbd

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "tests/unit/store/snapshot_model.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace walbd {
@@ -17,6 +19,7 @@ struct ModelEntry {
   EntryKind kind = EntryKind::kWrite;
   BlockRange blocks;
   Tag first_tag = 0;
+  uint64_t generation = 0;  // Of a marker.
 };
 
 // What a replica holds after some prefix of its mutations.
@@ -35,13 +38,18 @@ struct ModelState {
   std::vector<ModelEntry> entries;
 };
 
+struct ModelOptions {
+  bool has_snapshots = false;
+  bool has_resets = true;
+};
+
 // Applies random operations to a ReplicaLog, and checks its results against a model.
 class ReplicaModel final : public ReplicaLog::Observer {
  public:
   static constexpr uint64_t kMaxBlockCount = 3 * kExtentBlocks;
 
   // `log` is new.
-  ReplicaModel(StoreHarness& harness, ReplicaLog& log);
+  ReplicaModel(StoreHarness& harness, ReplicaLog& log, ModelOptions options = {});
 
   uint64_t GetReplicaId() const { return replica_id_; }
   bool IsCreationDurable() const { return is_creation_durable_; }
@@ -68,6 +76,8 @@ class ReplicaModel final : public ReplicaLog::Observer {
 
   void Append(LogEntry entry);
   void AppendRandomEntries();
+  void RunSnapshotOperation();
+  void AppendMarker();
   void Truncate();
   void ChangeSettings();
   void RequestDurability();
@@ -91,6 +101,8 @@ class ReplicaModel final : public ReplicaLog::Observer {
   bool is_resetting_ = false;
   std::unique_ptr<ReplicaLog::Copier> copier_;
   bool is_copying_ = false;
+  const bool has_resets_;
+  std::optional<SnapshotModel> snapshots_;
 };
 
 }  // namespace walbd

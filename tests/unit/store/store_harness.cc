@@ -36,11 +36,21 @@ bool HasContent(const uint8_t* block, Tag tag) {
 }  // namespace
 
 BlockData MakeBlockData(Tag first_tag, uint32_t block_count) {
+  Tags tags(block_count);
+  std::iota(tags.begin(), tags.end(), first_tag);
+  return MakeBlockData(tags);
+}
+
+BlockData MakeBlockData(const Tags& tags) {
+  const size_t block_count = tags.size() - std::ranges::count(tags, kHoleTag);
   BlockData data{.payload = Buffer::Allocate(block_count * kBlockSize)};
-  for (uint32_t index = 0; index < block_count; ++index) {
-    uint8_t* block = data.payload.data() + (index * kBlockSize);
-    FillBlock(first_tag + index, block);
-    data.checksums.push_back(ComputeBlockChecksum(block));
+  uint8_t* block = data.payload.data();
+  for (const Tag tag : tags) {
+    data.checksums.push_back(kHoleChecksum);
+    if (tag == kHoleTag) continue;
+    FillBlock(tag, block);
+    data.checksums.back() = ComputeBlockChecksum(block);
+    block += kBlockSize;
   }
   return data;
 }

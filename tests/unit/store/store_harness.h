@@ -26,6 +26,7 @@ inline constexpr Tag kLowCrcTag = Tag{1} << 61;
 
 // The blocks have consecutive tags from `first_tag` on.
 BlockData MakeBlockData(Tag first_tag, uint32_t block_count);
+BlockData MakeBlockData(const Tags& tags);
 // Fails the test if a block is not the content of one tag, or does not match its checksum.
 Tags GetTags(const BlockData& data);
 // These entries have no position yet.

@@ -1,0 +1,268 @@
+#include "store/snapshot_editor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "store/snapshot_io.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kDeviceRetryDelay = 500ms;
+
+bool NeedsSlot(const BlockSource& source) {
+  return !source.content.empty() || source.entry.HasData();
+}
+
+}  // namespace
+
+void SnapshotEditor::InsertDelta(const DeltaHeader& header) {
+  RemoveDelta(header.key);
+  auto delta = std::make_shared<SnapshotDelta>();
+  delta->header = {.key = header.key,
+                   .snapshot_id = header.snapshot_id,
+                   .generation = header.generation,
+                   .is_complete = header.is_complete,
+                   .live_extent_count = replica_.extents.GetCount()};
+  delta->index = std::make_unique<SnapshotIndex>();
+  RecordChange(*delta);
+  state_.deltas[header.key] = std::move(delta);
+}
+
+void SnapshotEditor::RemoveDelta(DeltaKey key) {
+  const auto node = state_.deltas.extract(key);
+  if (!node) return;
+  freed_extents_ |= node.mapped()->data_extents;
+  for (const uint32_t extent : node.mapped()->index_extents) freed_extents_.add(extent);
+  ++state_.release_count;
+  changes_.erase(key);
+  removed_keys_.push_back(key);
+}
+
+void SnapshotEditor::RemoveExtent(const DeltaPointer& delta, uint32_t extent, bool is_freed) {
+  WALBD_CHECK(delta->data_extents.removeChecked(extent));
+  if (delta->header.open_extent == extent) delta->header.open_extent = kNoDataExtent;
+  RecordChange(*delta).checkpoint.removed_data_extents.push_back(extent);
+  if (is_freed) freed_extents_.add(extent);
+  ++state_.release_count;
+}
+
+void SnapshotEditor::AddMarker(const LogEntry& marker) {
+  if (marker.generation <= state_.last_marker.generation ||
+      state_.FindSnapshot(GetSnapshotId(marker)) ||
+      state_.CountSnapshots() >= kMaxStoredSnapshots) {
+    return core_.loop.CountEvent("store.snapshot_marker_ignored");
+  }
+  core_.loop.CountEvent("store.snapshot_created");
+  state_.last_marker = {marker.position.seq, marker.generation};
+  InsertDelta({.key = MakeMarkerKey(marker.position.seq),
+               .snapshot_id = GetSnapshotId(marker),
+               .generation = marker.generation});
+}
+
+void SnapshotEditor::AddBoundary() {
+  const DeltaKey key = MakeBoundaryKey(state_.preserved_seq);
+  if (!state_.deltas.empty() && !state_.deltas.contains(key)) InsertDelta({.key = key});
+}
+
+void SnapshotEditor::MarkIncomplete(DeltaKey key) {
+  ++state_.loss_count;
+  const DeltaPointer head = state_.FindGroupHead(key);
+  if (!head) return;
+  head->header.is_complete = false;
+  RecordChange(*head);
+  if (head == state_.deltas.rbegin()->second) AddBoundary();
+}
+
+void SnapshotEditor::MarkComplete(const DeltaPointer& delta) {
+  delta->header.is_complete = true;
+  RecordChange(*delta);
+}
+
+void SnapshotEditor::DropDamagedDelta(const DeltaPointer& delta) {
+  if (!state_.Contains(delta)) return;
+  core_.loop.CountEvent("store.snapshot_index_damaged");
+  spdlog::error("replica {:016x} has lost the index of the blocks that it preserved after seq {}",
+                replica_.id, delta->GetSeq());
+  InsertDelta(delta->header);
+  MarkIncomplete(delta->header.key);
+}
+
+void SnapshotEditor::DeleteSnapshot(uint64_t snapshot_id) {
+  const DeltaPointer delta = state_.FindSnapshot(snapshot_id);
+  if (!delta) return;
+  delta->header.snapshot_id = 0;
+  RecordChange(*delta);
+  // Its group joins that of the previous snapshot.
+  if (!delta->header.is_complete) MarkIncomplete(delta->header.key);
+  while (!state_.deltas.empty() && !state_.deltas.begin()->second->HasSnapshot())
+    RemoveDelta(state_.deltas.begin()->first);
+}
+
+void SnapshotEditor::StartImport(uint64_t trusted_seq, const SnapshotList& source_list) {
+  std::vector<DeltaHeader> headers;
+  const auto is_listed = [&source_list](uint64_t snapshot_id) {
+    return std::ranges::count(source_list.snapshots, snapshot_id, &SnapshotInfo::id) > 0;
+  };
+  // A marker that the source does not list may be newer than its list.
+  while (!state_.deltas.empty() && state_.deltas.rbegin()->first > MakeMarkerKey(trusted_seq)) {
+    const DeltaHeader header = state_.deltas.rbegin()->second->header;
+    if (header.snapshot_id != 0 && !is_listed(header.snapshot_id)) headers.push_back(header);
+    RemoveDelta(header.key);
+  }
+  for (const SnapshotInfo& snapshot : source_list.snapshots) {
+    const uint64_t seq = snapshot.marker.seq;
+    if (seq > trusted_seq && seq <= state_.preserved_seq && !state_.FindSnapshot(snapshot.id))
+      headers.push_back({MakeMarkerKey(seq), snapshot.id, snapshot.marker.generation});
+  }
+  MarkIncomplete(MakeMarkerKey(trusted_seq));
+  MarkerPosition& last_marker = state_.last_marker;
+  const auto count_marker = [&last_marker](MarkerPosition marker) {
+    if (marker.generation > last_marker.generation) last_marker = marker;
+  };
+  // The last marker may be from a log that a forced recovery has replaced.
+  if (last_marker.seq > trusted_seq && last_marker.generation >= source_list.last_marker.generation)
+    last_marker = {};
+  if (source_list.last_marker.seq <= state_.preserved_seq) count_marker(source_list.last_marker);
+  for (DeltaHeader& header : headers) {
+    header.is_complete = false;
+    InsertDelta(header);
+    count_marker({GetDeltaSeq(header.key), header.generation});
+  }
+  AddBoundary();
+}
+
+std::optional<std::vector<uint32_t>> SnapshotEditor::AllocateExtents(const SnapshotDelta& delta,
+                                                                     uint64_t entry_count,
+                                                                     uint64_t slot_count,
+                                                                     Purpose purpose) {
+  const DeltaHeader& header = delta.header;
+  const uint64_t room = header.open_extent == kNoDataExtent ? 0 : kExtentBlocks - header.next_slot;
+  const uint64_t extent_count =
+      DivideRoundingUp(slot_count - std::min(slot_count, room), kExtentBlocks) +
+      DivideRoundingUp(header.entry_count + entry_count,
+                       uint64_t{kExtentBlocks} * kIndexPageEntries) -
+      delta.index_extents.size();
+  std::vector<uint32_t> extents =
+      state_.reserve.AllocateExtents(core_.region, extent_count, purpose);
+  if (extents.size() == extent_count) return extents;
+  for (const uint32_t extent : extents) freed_extents_.add(extent);
+  return std::nullopt;
+}
+
+// While the device fails every read, the blocks are not lost, so the flusher waits.
+Task<Buffer> SnapshotEditor::ReadSources(std::span<BlockSource> sources) {
+  auto slot_sources = sources | std::views::filter(NeedsSlot);
+  const Buffer payload = Buffer::Allocate(std::ranges::distance(slot_sources) * kBlockSize);
+  std::vector<PreservedBlock> blocks;
+  while (true) {
+    blocks.clear();
+    for (const BlockSource& source : slot_sources) blocks.push_back(source.entry);
+    const bool are_readable = co_await ReadPreservedBlocks(core_, blocks, payload);
+    if (are_readable) break;
+    const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
+    if (is_device_readable) break;
+    co_await Sleep(core_.loop, kDeviceRetryDelay);
+  }
+  size_t index = 0;
+  for (BlockSource& source : slot_sources) {
+    std::ranges::copy(source.content.span(), payload.data() + index * kBlockSize);
+    source.entry.checksum = blocks[index++].checksum;
+  }
+  co_return payload;
+}
+
+Task<bool> SnapshotEditor::CopyBlocks(DeltaPointer delta, std::vector<BlockSource> sources,
+                                      Purpose purpose) {
+  if (sources.empty()) co_return true;
+  const std::optional<std::vector<uint32_t>> allocated =
+      AllocateExtents(*delta, sources.size(), std::ranges::count_if(sources, NeedsSlot), purpose);
+  if (!allocated) co_return false;
+  std::span<const uint32_t> extents = *allocated;
+  const Buffer payload = co_await ReadSources(sources);
+  DeltaHeader& header = delta->header;
+  std::vector<PreservedBlock> entries;
+  OperationCounter writes;
+  uint64_t offset = 0;
+  uint64_t written_size = 0;
+  for (const BlockSource& source : sources) {
+    PreservedBlock& entry = entries.emplace_back(source.entry);
+    if (!NeedsSlot(source)) continue;
+    if (header.open_extent == kNoDataExtent || header.next_slot == kExtentBlocks) {
+      header.open_extent = extents.front();
+      header.next_slot = 0;
+      extents = extents.subspan(1);
+      AddDataExtent(*delta, header.open_extent);
+    }
+    entry.extent = header.open_extent;
+    entry.slot = header.next_slot++;
+    if (offset == written_size) {
+      const uint64_t size =
+          std::min((kExtentBlocks - entry.slot) * kBlockSize, payload.size() - offset);
+      core_.device.Write(core_.superblock.GetExtentOffset(entry.extent) + entry.slot * kBlockSize,
+                         {payload.Slice(offset, size)}, Device::Durability::kAfterSync,
+                         writes.Start());
+      written_size += size;
+    }
+    offset += kBlockSize;
+  }
+  co_await writes.WaitUntilAtMost(0);
+  core_.statistics.flushed_bytes += payload.size();
+  AddEntries(*delta, entries, extents);
+  co_return true;
+}
+
+bool SnapshotEditor::AdoptExtent(const DeltaPointer& delta, uint32_t extent,
+                                 std::span<const PreservedBlock> entries, Purpose purpose) {
+  const std::optional<std::vector<uint32_t>> extents =
+      AllocateExtents(*delta, entries.size(), 0, purpose);
+  if (!extents) return false;
+  AddDataExtent(*delta, extent);
+  AddEntries(*delta, entries, *extents);
+  return true;
+}
+
+void SnapshotEditor::AddDataExtent(SnapshotDelta& delta, uint32_t extent) {
+  delta.data_extents.add(extent);
+  RecordChange(delta).checkpoint.added_data_extents.push_back(extent);
+}
+
+void SnapshotEditor::AddEntries(SnapshotDelta& delta, std::span<const PreservedBlock> entries,
+                                std::span<const uint32_t> index_extents) {
+  ChangedDelta& change = RecordChange(delta);
+  for (const uint32_t extent : index_extents) {
+    delta.index_extents.push_back(extent);
+    change.checkpoint.added_index_extents.push_back(extent);
+  }
+  delta.index->AddEntries(entries);
+  delta.header.entry_count = delta.index->GetEntryCount();
+  delta.header.index_checksum = delta.index->GetChecksum();
+  change.unwritten_count += entries.size();
+}
+
+Task<> SnapshotEditor::WriteIndexes(size_t min_entry_count) {
+  for (auto& [key, change] : changes_) {
+    if (change.unwritten_count < min_entry_count) continue;
+    change.unwritten_count = 0;
+    co_await WriteIndexTail(core_, *state_.deltas.at(key));
+  }
+}
+
+Task<std::optional<SnapshotCheckpoint>> SnapshotEditor::Finish() {
+  co_await WriteIndexes();
+  if (changes_.empty() && removed_keys_.empty() && state_.last_marker == initial_marker_)
+    co_return std::nullopt;
+  SnapshotCheckpoint checkpoint{.preserved_seq = state_.preserved_seq,
+                                .last_marker = state_.last_marker,
+                                .removed_keys = std::move(removed_keys_)};
+  for (auto& [key, change] : changes_) {
+    change.checkpoint.header = state_.deltas.at(key)->header;
+    checkpoint.deltas.push_back(std::move(change.checkpoint));
+  }
+  co_return checkpoint;
+}
+
+}  // namespace walbd

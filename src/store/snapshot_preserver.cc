@@ -1,0 +1,268 @@
+#include "store/snapshot_preserver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "io/concurrency.h"
+#include "store/snapshot_editor.h"
+#include "store/snapshot_io.h"
+
+namespace walbd {
+namespace {
+
+// Their product bounds the reads in flight, and their buffers at 16 MiB.
+constexpr size_t kMaxConcurrentReplicas = 16;
+constexpr uint64_t kMaxPendingCopies = 256;
+constexpr size_t kMaxUnwrittenEntries = 16384;
+constexpr Duration kChecksumRetryDelay = 500ms;
+
+// Passes over a replica's stable entries, and adds the content that each replaces to the delta that
+// is in effect at its seq.
+class EntryPreserver {
+ public:
+  EntryPreserver(StoreCore& core, ReplicaRecord& replica, SnapshotEditor& editor,
+                 Roaring& unmapped_extents)
+      : core_(core), replica_(replica), editor_(editor), unmapped_extents_(unmapped_extents) {}
+
+  Task<> PreserveThrough(uint64_t last_seq);
+
+ private:
+  // Sets `target_` and `overlay_` for the entries that follow the preserved seq.
+  Task<> SelectTarget();
+  bool IsPreserved(uint32_t block) const {
+    return target_->index->GetBlocks().contains(block) ||
+           (last_ != target_ && last_->index->GetBlocks().contains(block));
+  }
+  // Returns the content of `block`, which has not changed since the start of `last_`.
+  BlockSource LocateBlock(uint32_t block);
+  Task<> LoadChecksums(const Roaring& blocks);
+  Task<> PreserveDiscard(BlockRange blocks);
+  // Returns false if the blocks of the extent, all of which are discarded, have to be copied.
+  bool TryAdoptExtent(uint32_t logical_index, const Roaring& blocks);
+  Task<> CopyPendingBlocks();
+
+  StoreCore& core_;
+  ReplicaRecord& replica_;
+  SnapshotEditor& editor_;
+  Roaring& unmapped_extents_;
+  SnapshotState& state_ = *replica_.snapshots;
+  WorkPacer& pacer_ = core_.flush_pacer;
+  DeltaPointer last_;
+  DeltaPointer target_;  // It differs from `last_` while that is being merged into it.
+  // The unflushed entries before the start of `last_`, whose content the block region lacks.
+  DirtyMap::Table overlay_table_{kMiB};
+  DirtyMap overlay_{overlay_table_};
+  uint64_t overlay_seq_ = replica_.flushed_seq;
+  Roaring written_blocks_;    // Not yet copied.
+  Roaring discarded_blocks_;  // Likewise. A hole among them does not change.
+  uint64_t pending_count_ = 0;
+};
+
+Task<> EntryPreserver::PreserveThrough(uint64_t last_seq) {
+  while (state_.preserved_seq < last_seq) {
+    if (state_.deltas.empty()) {
+      state_.preserved_seq = std::min(last_seq, state_.GetFlushLimit());
+      if (state_.preserved_seq == last_seq) break;
+    }
+    const uint64_t seq = state_.preserved_seq + 1;
+    const EntryKind kind = replica_.GetEntry(seq).entry.kind;
+    const BlockRange blocks = replica_.GetEntry(seq).entry.blocks;
+    if (!target_ && blocks.count > 0) co_await SelectTarget();
+    if (kind == EntryKind::kSnapshot) {
+      co_await CopyPendingBlocks();
+      editor_.AddMarker(replica_.GetEntry(seq).entry);
+      target_ = nullptr;
+    } else if (kind == EntryKind::kZero) {
+      co_await PreserveDiscard(blocks);
+    } else {
+      for (uint64_t block = blocks.first; block < blocks.GetEnd(); ++block) {
+        if (!IsPreserved(block) && written_blocks_.addChecked(block)) ++pending_count_;
+      }
+    }
+    state_.preserved_seq = seq;
+    if (pending_count_ >= kMaxPendingCopies) co_await CopyPendingBlocks();
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
+  }
+  co_await CopyPendingBlocks();
+}
+
+Task<> EntryPreserver::SelectTarget() {
+  const DeltaPointer last = state_.deltas.rbegin()->second;
+  const Status loaded = co_await LoadSnapshotIndex(core_, last);
+  if (!loaded && loaded.error().code == ErrorCode::kCorruption) editor_.DropDamagedDelta(last);
+  // A new delta may repeat blocks of an unreadable one, whose entries take precedence.
+  if (!loaded) editor_.AddBoundary();
+  last_ = state_.deltas.rbegin()->second;
+  WALBD_CHECK(last_->index != nullptr);
+  target_ = state_.IsMergeValid() && state_.merge->source == last_ ? state_.merge->target : last_;
+  while (overlay_seq_ < last_->GetSeq()) {
+    overlay_.Add(replica_.GetEntry(++overlay_seq_).entry, [](uint64_t) {});
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
+  }
+}
+
+BlockSource EntryPreserver::LocateBlock(uint32_t block) {
+  const uint64_t seq = overlay_.Find(block);
+  if (seq == 0) return {LocateRegionBlock(core_, replica_, block)};
+  const StoredEntry& stored = replica_.GetEntry(seq);
+  if (stored.entry.kind == EntryKind::kZero) return {{.block = block}};
+  // A damaged payload fails its hash in the delta too.
+  const size_t index = block - stored.entry.blocks.first;
+  const uint32_t hash = stored.hashes[index];
+  return {{block, hash == kUnknownBlockHash ? core_.superblock.GetUnknownChecksum() : hash},
+          stored.entry.payload.Slice(index * kBlockSize, kBlockSize)};
+}
+
+// While the device fails every read, the checksums are not lost, so the flusher waits.
+Task<> EntryPreserver::LoadChecksums(const Roaring& blocks) {
+  while (true) {
+    const bool are_loaded = co_await LoadRegionChecksums(core_, replica_, blocks);
+    if (are_loaded) co_return;
+    const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
+    if (is_device_readable) co_return;
+    co_await Sleep(core_.loop, kChecksumRetryDelay);
+  }
+}
+
+Task<> EntryPreserver::PreserveDiscard(BlockRange blocks) {
+  const ExtentMap& extents = replica_.extents;
+  for (auto index = extents.FindNextIndex(blocks.first / kExtentBlocks);
+       index && uint64_t{*index} * kExtentBlocks < blocks.GetEnd();
+       index = extents.FindNextIndex(*index + 1)) {
+    const uint64_t first = std::max(blocks.first, uint64_t{*index} * kExtentBlocks);
+    const uint64_t end = std::min(blocks.GetEnd(), uint64_t{*index + 1} * kExtentBlocks);
+    Roaring unpreserved;
+    for (uint64_t block = first; block < end; ++block) {
+      if (!IsPreserved(block)) unpreserved.add(block);
+    }
+    if (pacer_.CountWork(end - first)) co_await pacer_.Yield();
+    if (end - first == kExtentBlocks) {
+      co_await LoadChecksums(unpreserved);
+      if (TryAdoptExtent(*index, unpreserved)) {
+        co_await editor_.WriteIndexes(kMaxUnwrittenEntries);
+        continue;
+      }
+    }
+    discarded_blocks_ |= unpreserved;
+    pending_count_ += unpreserved.cardinality();
+    if (pending_count_ >= kMaxPendingCopies) co_await CopyPendingBlocks();
+  }
+}
+
+// The dirty map hides the extent from reads until the discard is flushed, also after a crash.
+bool EntryPreserver::TryAdoptExtent(uint32_t logical_index, const Roaring& blocks) {
+  const MappedExtent& mapped = *replica_.extents.Find(logical_index);
+  if (mapped.pending_write_count > 0 || !mapped.is_checkpointed) return false;
+  std::vector<PreservedBlock> entries;
+  for (const uint32_t block : blocks) {
+    const PreservedBlock entry = LocateBlock(block).entry;
+    if (entry.HasData()) entries.push_back(entry);
+  }
+  if (entries.size() < SnapshotEditor::kMinAdoptedBlocks ||
+      !editor_.AdoptExtent(target_, mapped.extent, entries,
+                           SnapshotEditor::Purpose::kPreservation)) {
+    return false;
+  }
+  core_.loop.CountEvent("store.snapshot_extent_adopted");
+  unmapped_extents_.add(mapped.extent);
+  replica_.extents.Erase(logical_index);
+  replica_.base.changes.mappings.push_back({logical_index, kNoExtent});
+  return true;
+}
+
+Task<> EntryPreserver::CopyPendingBlocks() {
+  if (std::exchange(pending_count_, 0) == 0) co_return;
+  const Roaring written_blocks = std::exchange(written_blocks_, Roaring());
+  const Roaring blocks = written_blocks | std::exchange(discarded_blocks_, Roaring());
+  co_await LoadChecksums(blocks);
+  std::vector<BlockSource> sources;
+  for (const uint32_t block : blocks) {
+    if (IsPreserved(block)) continue;  // Its extent was adopted.
+    BlockSource source = LocateBlock(block);
+    if (source.entry.checksum != kHoleChecksum || written_blocks.contains(block))
+      sources.push_back(std::move(source));
+  }
+  const uint64_t block_count = sources.size();
+  const bool has_space = co_await editor_.CopyBlocks(target_, std::move(sources),
+                                                     SnapshotEditor::Purpose::kPreservation);
+  if (!has_space) {
+    // Admission has reserved the space, unless a delta was lost or replaced since.
+    core_.loop.CountEvent("store.snapshot_out_of_space");
+    spdlog::error(
+        "replica {:016x} has no space to preserve {} blocks; its snapshots are incomplete",
+        replica_.id, block_count);
+    editor_.MarkIncomplete(target_->header.key);
+    last_ = target_ = state_.deltas.rbegin()->second;
+  }
+  co_await editor_.WriteIndexes(kMaxUnwrittenEntries);
+  if (pacer_.CountWork(2 * block_count)) co_await pacer_.Yield();
+}
+
+}  // namespace
+
+void SnapshotPreserver::AddReplica(ReplicaRecord& replica, uint64_t last_seq) {
+  const auto [position, is_new] = replica_indexes_.try_emplace(&replica, replicas_.size());
+  if (is_new) replicas_.push_back({&replica});
+  if (last_seq != 0) replicas_[position->second].last_seq = last_seq;
+}
+
+Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
+  ReplicaRecord& replica = *step.replica;
+  SnapshotState& state = *replica.snapshots;
+  const std::vector<LogEntry>& spill = replica.base.spill.entries;
+  const uint64_t passed_seq = std::max(
+      {step.last_seq, replica.base.flushed_seq, spill.empty() ? 0 : spill.back().position.seq});
+  const uint64_t last_seq = std::min(passed_seq, replica.stable_seq);
+  const MarkerPosition initial_marker = state.last_marker;
+  SnapshotEditor editor(core_, replica, freed_extents_);
+  state.preserved_seq = std::max(state.preserved_seq, replica.base.flushed_seq);
+  if (replica.is_discarded) state.preserved_seq = std::max(state.preserved_seq, last_seq);
+  if (state.preserved_seq < replica.reset_seq && replica.reset_seq <= passed_seq) {
+    // The log has a gap, and a resync overwrites blocks without preserving them.
+    state.preserved_seq = replica.reset_seq;
+    editor.AddBoundary();
+    editor.MarkIncomplete(MakeBoundaryKey(replica.reset_seq));
+  }
+  if (state.preserved_seq < last_seq) {
+    EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
+    co_await preserver.PreserveThrough(last_seq);
+  }
+  while (!state.marker_seqs.empty() && state.marker_seqs.front() <= replica.flushed_seq)
+    state.marker_seqs.pop_front();
+  state.reserve.Settle(core_.region, state.preserved_seq, !state.deltas.empty());
+  for (size_t count = replica.IsBaseCurrent() ? state.edits.size() : 0;
+       count > 0 && !state.edits.empty(); --count) {
+    SnapshotEdit edit = std::move(state.edits.front());
+    state.edits.pop_front();
+    Status status = co_await edit.apply(editor);
+    result_.callbacks.emplace_back(
+        [done = std::move(edit.done), status = std::move(status)]() mutable { done(status); });
+    state.reserve.Settle(core_.region, state.preserved_seq, !state.deltas.empty());
+  }
+  std::optional<SnapshotCheckpoint> changes = co_await editor.Finish();
+  if (!changes) co_return;
+  has_changes_ = true;
+  has_new_reservation_ |= !changes->removed_keys.empty() || changes->last_marker != initial_marker;
+  replica.base.changes.snapshots = std::move(changes);
+  // A replica that the round creates has no blocks yet. The round's checkpoint lists it.
+  if (replica.base.exists) result_.changed_replicas.push_back(&replica);
+  if (state.on_deltas_changed) state.on_deltas_changed();
+}
+
+Task<Roaring> SnapshotPreserver::Run() {
+  const IndexedTask run_step = [this](size_t index) { return RunStep(replicas_[index]); };
+  co_await RunConcurrently(core_.loop, replicas_.size(), kMaxConcurrentReplicas, run_step);
+  if (has_changes_ || !result_.callbacks.empty()) {
+    result_.needs_sync = has_changes_;
+    co_await checkpointer_.Add(std::move(result_));
+    co_await checkpointer_.WaitUntilIdle();
+  }
+  for (const uint32_t extent : unmapped_extents_) core_.region.GetChecksums().Remove(extent);
+  if (has_new_reservation_) core_.PublishReservation();
+  co_return std::move(freed_extents_);
+}
+
+}  // namespace walbd

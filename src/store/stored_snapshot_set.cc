@@ -1,0 +1,193 @@
+#include "store/stored_snapshot_set.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "store/snapshot_editor.h"
+#include "store/snapshot_reader.h"
+
+namespace walbd {
+namespace {
+
+// Returns the blocks of a peer's `data`. A damaged one has the unknown checksum and no content.
+std::vector<BlockSource> MakeBlockSources(const Superblock& superblock,
+                                          std::span<const BlockRange> ranges,
+                                          const BlockData& data) {
+  std::vector<BlockSource> sources;
+  size_t offset = 0;
+  for (const BlockRange& range : ranges) {
+    for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
+      const bool has_content = data.checksums.at(sources.size()) != kHoleChecksum;
+      BlockSource& source = sources.emplace_back(PreservedBlock{static_cast<uint32_t>(block)});
+      if (!has_content) continue;
+      source.content = data.payload.Slice(std::exchange(offset, offset + kBlockSize), kBlockSize);
+      source.entry.checksum = ComputeBlockHash(source.content.data(), superblock.salt);
+    }
+  }
+  for (const uint32_t index : data.damaged_indexes)
+    sources.at(index).entry.checksum = superblock.GetUnknownChecksum();
+  return sources;
+}
+
+Task<Status> ApplyDeletion(SnapshotEditor& editor, uint64_t snapshot_id) {
+  editor.DeleteSnapshot(snapshot_id);
+  co_return Status();
+}
+
+Task<Status> ApplyImportStart(SnapshotEditor& editor, uint64_t trusted_seq, SnapshotList list) {
+  editor.StartImport(trusted_seq, list);
+  co_return Status();
+}
+
+Task<Status> ApplyImport(SnapshotEditor& editor, DeltaPointer delta,
+                         std::vector<BlockSource> sources) {
+  if (!editor.GetState().Contains(delta))
+    co_return MakeError(ErrorCode::kUnavailable, "the delta at seq {} is gone", delta->GetSeq());
+  const bool has_space =
+      co_await editor.CopyBlocks(delta, std::move(sources), SnapshotEditor::Purpose::kImport);
+  if (!has_space) co_return MakeError(ErrorCode::kNoSpace, "the store has no free extent");
+  co_return Status();
+}
+
+Task<Status> ApplyRepair(SnapshotEditor& editor, uint64_t snapshot_id,
+                         std::vector<BlockSource> sources) {
+  const Result<DeltaList> deltas = editor.GetState().ListReadDeltas(snapshot_id, UINT64_MAX);
+  if (!deltas) co_return std::unexpected(deltas.error());
+  for (const DeltaPointer& delta : *deltas) {
+    if (!delta->index) break;
+    const auto others = std::ranges::stable_partition(sources, [&](const BlockSource& source) {
+      return !delta->index->GetBlocks().contains(source.entry.block);
+    });
+    std::vector<BlockSource> replacements(others.begin(), others.end());
+    sources.erase(others.begin(), others.end());
+    const Status status = co_await ApplyImport(editor, delta, std::move(replacements));
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
+Task<Status> ApplyImportEnd(SnapshotEditor& editor, uint64_t snapshot_id, uint64_t loss_count) {
+  const DeltaPointer delta = editor.GetState().FindSnapshot(snapshot_id);
+  if (!delta || editor.GetState().loss_count != loss_count) {
+    co_return MakeError(ErrorCode::kConflict, "snapshot {:016x} has changed during its import",
+                        snapshot_id);
+  }
+  editor.MarkComplete(delta);
+  co_return Status();
+}
+
+}  // namespace
+
+StoredSnapshotSet::StoredSnapshotSet(StoreCore& core, Flusher& flusher, ReplicaRecord& replica)
+    : core_(core), replica_(replica), access_(core, flusher, replica) {
+  OnStateCreated();
+}
+
+bool StoredSnapshotSet::HasUnflushedMarker() const {
+  return replica_.snapshots &&
+         replica_.snapshots->FindMarkerAfter(replica_.flushed_seq) <= replica_.commit_seq;
+}
+
+SnapshotList StoredSnapshotSet::ListSnapshots() const {
+  return replica_.snapshots ? replica_.snapshots->ListSnapshots(replica_.flushed_seq)
+                            : SnapshotList();
+}
+
+// The last snapshot stops growing, so the new one takes over the rest of its reservation.
+Status StoredSnapshotSet::CheckReservation() const {
+  uint64_t extent_count =
+      SnapshotReserve::CountMaxExtents(uint64_t{replica_.extents.GetCount()} * kExtentBlocks);
+  if (replica_.snapshots)
+    extent_count -= std::min(extent_count, replica_.snapshots->CountGrowthExtents());
+  return core_.TryReserve(extent_count);
+}
+
+Task<Result<BlockData>> StoredSnapshotSet::ReadBlocks(uint64_t snapshot_id,
+                                                      std::vector<BlockRange> ranges) {
+  return ReadSnapshotBlocks(access_, snapshot_id, std::move(ranges));
+}
+
+Task<Result<BlockList>> StoredSnapshotSet::ListChangedBlocks(uint64_t snapshot_id, uint64_t end_seq,
+                                                             uint64_t first_block,
+                                                             uint64_t end_block) {
+  return ListSnapshotChanges(access_, snapshot_id, end_seq, first_block, end_block);
+}
+
+Task<> StoredSnapshotSet::DeleteSnapshot(uint64_t snapshot_id) {
+  if (!replica_.snapshots) co_return;
+  std::ignore = co_await access_.SubmitEdit(
+      [snapshot_id](SnapshotEditor& editor) { return ApplyDeletion(editor, snapshot_id); });
+}
+
+Task<Status> StoredSnapshotSet::RepairBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
+                                             BlockData data) {
+  const Result<DeltaList> deltas = co_await LoadReadDeltas(access_, snapshot_id);
+  if (!deltas) co_return std::unexpected(deltas.error());
+  std::vector<BlockSource> sources = MakeBlockSources(core_.superblock, ranges, data);
+  std::erase_if(sources, [](const BlockSource& source) {
+    return source.content.empty() && source.entry.checksum != kHoleChecksum;
+  });
+  auto apply = [snapshot_id, sources = std::move(sources)](SnapshotEditor& editor) mutable {
+    return ApplyRepair(editor, snapshot_id, std::move(sources));
+  };
+  co_return co_await access_.SubmitEdit(std::move(apply));
+}
+
+Task<> StoredSnapshotSet::StartImport(uint64_t trusted_seq, SnapshotList source_list) {
+  replica_.GetSnapshotState();
+  OnStateCreated();
+  auto apply = [trusted_seq, list = std::move(source_list)](SnapshotEditor& editor) {
+    return ApplyImportStart(editor, trusted_seq, list);
+  };
+  std::ignore = co_await access_.SubmitEdit(std::move(apply));
+}
+
+SnapshotSet::ImportToken StoredSnapshotSet::GetImportToken() const {
+  if (!replica_.snapshots) return {};
+  return {replica_.snapshots->loss_count, replica_.snapshots->preserved_seq};
+}
+
+Task<Result<DeltaPointer>> StoredSnapshotSet::LoadDelta(uint64_t snapshot_id) {
+  DeltaPointer delta = replica_.snapshots ? replica_.snapshots->FindSnapshot(snapshot_id) : nullptr;
+  if (!delta)
+    co_return MakeError(ErrorCode::kNotFound, "the replica has no snapshot {:016x}", snapshot_id);
+  const Status loaded = co_await access_.LoadIndexes(DeltaList(1, delta));
+  if (!loaded) co_return std::unexpected(loaded.error());
+  co_return delta;
+}
+
+Task<Result<std::vector<BlockRange>>> StoredSnapshotSet::ListMissingBlocks(
+    uint64_t snapshot_id, std::vector<BlockRange> blocks) {
+  const Result<DeltaPointer> delta = co_await LoadDelta(snapshot_id);
+  if (!delta) co_return std::unexpected(delta.error());
+  Roaring missing_blocks;
+  for (const BlockRange& range : blocks) AddRange(missing_blocks, range);
+  missing_blocks -= (*delta)->index->GetBlocks();
+  blocks.clear();
+  for (uint64_t block = 0, end = kMaxVolumeSize / kBlockSize; block < end;) {
+    const BlockList page = ListRanges(missing_blocks, block, end, kMaxBlockListRanges);
+    blocks.insert(blocks.end(), page.ranges.begin(), page.ranges.end());
+    block = page.end_block;
+  }
+  co_return blocks;
+}
+
+Task<Status> StoredSnapshotSet::ImportBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
+                                             BlockData data) {
+  const Result<DeltaPointer> delta = co_await LoadDelta(snapshot_id);
+  if (!delta) co_return std::unexpected(delta.error());
+  auto apply = [delta = *delta, sources = MakeBlockSources(core_.superblock, ranges, data)](
+                   SnapshotEditor& editor) mutable {
+    return ApplyImport(editor, delta, std::move(sources));
+  };
+  co_return co_await access_.SubmitEdit(std::move(apply));
+}
+
+Task<Status> StoredSnapshotSet::CompleteImport(uint64_t snapshot_id, ImportToken token) {
+  return access_.SubmitEdit([snapshot_id, token](SnapshotEditor& editor) {
+    return ApplyImportEnd(editor, snapshot_id, token.loss_count);
+  });
+}
+
+}  // namespace walbd
