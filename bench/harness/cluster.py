@@ -150,7 +150,8 @@ def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
             gateway_threads = GATEWAY_THREADS_IN_RELEASE_0_1
     cluster.run_dev_command("up", "--no-start", *options)
     for section, key, value in (("gateway", "threads", gateway_threads),
-                                ("node", "flusher_count", topology.flusher_count), *topology.settings):
+                                ("node", "flusher_count", topology.flusher_count),
+                                *topology.settings):
         if value is not None:
             for config_path in cluster.directory.glob(f"{section}*/walbd.toml"):
                 set_config_value(config_path, section, key, value)

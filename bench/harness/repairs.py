@@ -35,7 +35,8 @@ def wait_until_healthy(cluster: Cluster) -> None:
 
 
 def count_read_bytes(cluster: Cluster) -> int:
-    return sum(store["read_blocks"] for store in cluster.sample_status().stores.values()) * BLOCK_SIZE
+    stores = cluster.sample_status().stores.values()
+    return BLOCK_SIZE * sum(int(store["read_blocks"]) for store in stores)
 
 
 def measure_during(load: SteppedLoad, action: Callable[[], None]) -> dict[str, float]:
