@@ -107,7 +107,8 @@ class Store {
 
   virtual uint32_t GetShardIndex() const = 0;
   virtual uint32_t GetShardCount() const = 0;
-  // Whether PrepareStore, with the same options, would now split the store.
+  // Whether PrepareStore, with the same options, would now split the store. It is false after a
+  // PrepareStore that has postponed the split.
   virtual bool CanSplit() const = 0;
 
   // A write or sync failed. The shard then completes nothing more, and the caller destroys every

@@ -200,6 +200,7 @@ Task<Result<std::shared_ptr<SharedStore>>> PrepareStore(EventLoop& loop, Device&
     superblock = co_await ReadSuperblockAndYield(loop, device);
     if (!status) co_return std::unexpected(status.error());
     if (!superblock) co_return std::unexpected(superblock.error());
+    options.max_shard_count = 1;  // CanSplit must not ask for a postponed split again and again.
   }
   co_return std::make_shared<SharedStore>(std::move(*superblock), options);
 }

@@ -130,6 +130,7 @@ TEST_P(SplitTest, FullFileSystemPostponesIt) {
   harness.disk.SetFileSystemFull(true);
   harness.Restart();
   EXPECT_EQ(harness.GetShardCount(), 1U);
+  EXPECT_FALSE(harness.store->CanSplit());
   harness.disk.SetFileSystemFull(false);
   harness.Restart();
   EXPECT_EQ(harness.GetShardCount(), 3U);
