@@ -34,7 +34,7 @@ class EventLoop {
 
   // Monotonic. It may be cached for the duration of one loop iteration.
   virtual TimePoint GetTime() const = 0;
-  // Only for display, because it may jump. By default it is the monotonic time.
+  // It may jump, so no correctness depends on it. By default it is the monotonic time.
   virtual Duration GetUnixTime() const { return GetTime().time_since_epoch(); }
   // Unpredictable outside the simulator: used for ids and salts.
   virtual uint64_t GenerateRandom() = 0;

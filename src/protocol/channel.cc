@@ -56,13 +56,12 @@ void Channel::OnClosed(const Error& error) {
 }
 
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
-  const Consumption consumption = DeliverFrames(data);
-  RecordArrival(consumption.consumed_bytes < data.size());
-  return consumption;
+  silent_interval_count_ = 0;
+  return DeliverFrames(data);
 }
 
 void Channel::OnVerifiedMessage(ByteSpan prefix, Buffer payload) {
-  RecordArrival(/*ends_inside_frame=*/false);
+  silent_interval_count_ = 0;
   const std::optional<FrameHeader> header = error_ ? std::nullopt : ParseHeader(prefix);
   if (!header) return;
   Message message;
@@ -74,15 +73,6 @@ void Channel::OnVerifiedMessage(ByteSpan prefix, Buffer payload) {
 void Channel::OnPartialReceive() {
   silent_interval_count_ = 0;
   transfer_time_ = loop_.GetTime();
-}
-
-void Channel::RecordArrival(bool ends_inside_frame) {
-  silent_interval_count_ = 0;
-  const TimePoint now = loop_.GetTime();
-  if (ingress_meter_ != nullptr && partial_frame_start_) {
-    ingress_meter_->RecordWait(*partial_frame_start_, now);
-  }
-  partial_frame_start_ = ends_inside_frame ? std::optional(now) : std::nullopt;
 }
 
 std::optional<FrameHeader> Channel::ParseHeader(ByteSpan bytes) {

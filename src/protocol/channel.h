@@ -8,7 +8,6 @@
 #include "io/event_loop.h"
 #include "io/stream.h"
 #include "protocol/frame.h"
-#include "protocol/ingress_meter.h"
 #include "protocol/messages.h"
 
 namespace walbd {
@@ -49,8 +48,6 @@ class Channel : private StreamHandler {
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
   // Returns when a payload, or a part of a frame, last arrived.
   TimePoint GetTransferTime() const { return transfer_time_; }
-  // `meter` outlives the channel.
-  void SetIngressMeter(IngressMeter& meter) { ingress_meter_ = &meter; }
 
   // The channel fails at the header of a larger frame.
   void SetMaxFrameSize(size_t size) { max_frame_size_ = size; }
@@ -65,7 +62,6 @@ class Channel : private StreamHandler {
   Consumption OnReceive(const Buffer& data) override;
   void OnVerifiedMessage(ByteSpan prefix, Buffer payload) override;
   void OnPartialReceive() override;
-  void RecordArrival(bool ends_inside_frame);
   // Fails the channel, and returns nothing, if the header is malformed or the frame too large.
   std::optional<FrameHeader> ParseHeader(ByteSpan bytes);
   Consumption DeliverFrames(const Buffer& data);
@@ -83,8 +79,6 @@ class Channel : private StreamHandler {
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
   TimePoint transfer_time_;
-  IngressMeter* ingress_meter_ = nullptr;
-  std::optional<TimePoint> partial_frame_start_;
   Timer heartbeat_timer_;
   Timer failure_timer_;
 };

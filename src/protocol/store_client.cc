@@ -50,8 +50,6 @@ class StoreLink : private Channel::Handler {
   StoreClient& GetClient() const { return client_; }
   const StoreAddress& GetStore() const { return store_; }
   Channel& GetChannel() { return channel_; }
-  TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
-  void SetAcknowledgementTime(TimePoint time) { acknowledgement_time_ = time; }
 
   void AddExchange(Exchange& exchange) { exchanges_.emplace(exchange.tag_, &exchange); }
 
@@ -104,7 +102,6 @@ class StoreLink : private Channel::Handler {
   uint8_t shard_index_;
   Channel channel_;
   absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
-  TimePoint acknowledgement_time_;
   Timer unused_timer_;
 };
 
@@ -199,14 +196,6 @@ void Exchange::FollowRedirect(uint8_t shard_index) {
   channel_ = &link_->GetChannel();
   link_->AddExchange(*this);
   channel_->Send(tag_, *bound_request_);
-}
-
-void Exchange::RecordAcknowledgement(TimePoint now) {
-  if (link_ != nullptr) link_->SetAcknowledgementTime(now);
-}
-
-TimePoint Exchange::GetAcknowledgementTime() const {
-  return link_ != nullptr ? link_->GetAcknowledgementTime() : TimePoint();
 }
 
 }  // namespace walbd

@@ -105,10 +105,6 @@ class Exchange {
     std::visit([this](const auto& typed) { Send(typed); }, message);
   }
 
-  // The connection keeps the time at which the store last acknowledged an entry in any exchange.
-  void RecordAcknowledgement(TimePoint now);
-  TimePoint GetAcknowledgementTime() const;
-
  private:
   friend class StoreClient;
   friend class StoreLink;

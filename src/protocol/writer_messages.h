@@ -218,20 +218,23 @@ struct MarkRequest {
   static void VisitExtensions(auto& self, auto& visit) { visit(200, self.witness); }
 };
 
+// Stores measure their load, and writers their rate, between multiples of this on the wall clock.
+inline constexpr Duration kLoadPeriod = 800ms;
+
 struct Progress {
   uint64_t durable_seq = 0;         // Its log is durable, and matches the writer's, up to this seq.
   uint64_t stable_seq = 0;          // It never needs the entries up to this seq from a peer.
   uint64_t commit_seq = 0;          // It may know more than a writer that has just attached.
   uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
-  uint8_t utilization_percent = 0;  // Of its store.
-  uint8_t path_utilization_percent = 0;  // Of the network paths to its store.
+  // Its store's append rate in the last kLoadPeriod, over the flusher's capacity. At most 100.
+  uint8_t flusher_load_percent = 0;
+  uint8_t reserved = 0;  // Sent as zero and ignored.
   bool is_resyncing = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
-          self.window_blocks, self.utilization_percent, self.path_utilization_percent,
-          self.is_resyncing);
+          self.window_blocks, self.flusher_load_percent, self.reserved, self.is_resyncing);
   }
 };
 

@@ -45,7 +45,6 @@ ClientConnection::ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> 
   hello_timer_.Start(kHelloTimeout);
   channel_.SetMaxFrameSize(ConfinedLinks::kMaxFrameSize);
   client_.link->channel = &channel_;
-  channel_.SetIngressMeter(server.GetReplicas().GetIngressMeter());
 }
 
 ClientConnection::~ClientConnection() {

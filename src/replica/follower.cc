@@ -74,9 +74,7 @@ void Follower::SendProgress() {
                .commit_seq = core_.log.GetCommitSeq(),
                .confirmation_round = confirmation_round_,
                .window_blocks = core_.log.GetWindowBlocks(),
-               .utilization_percent = core_.context.GetUtilizationPercent(),
-               .path_utilization_percent =
-                   core_.context.GetIngressMeter().SamplePercent(core_.loop.GetTime()),
+               .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
                .is_resyncing = core_.IsResyncing()});
 }
 

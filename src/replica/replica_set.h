@@ -48,7 +48,6 @@ class ReplicaSet {
   const ReplicaMap& GetReplicaMap() const { return replicas_; }
   // Returns the volume of each replica, by replica id.
   absl::btree_map<uint64_t, uint64_t> ListVolumeIds() const;
-  IngressMeter& GetIngressMeter() { return context_.GetIngressMeter(); }
   ConfinedLinks& GetConfinedLinks() { return confined_links_; }
   StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
   std::vector<ReplicaStatus> GetReplicaStatuses() const;

@@ -3,10 +3,8 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/utilization_meter.h"
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
-#include "protocol/ingress_meter.h"
 #include "protocol/store_client.h"
 #include "replica/background_scheduler.h"
 #include "replica/replica_options.h"
@@ -34,13 +32,9 @@ class StoreContext {
   BackgroundScheduler& GetBackground() { return background_; }
   ScrubProgress& GetScrubProgress() { return *run_.scrub_progress; }
   RequestTotals& GetClientReads() { return client_reads_; }
-  IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
   uint64_t GetRunId() const { return run_.id; }
   StoreProgress GetInitialProgress() const { return run_.initial_progress; }
-
-  // The recent busy share of the shard's thread or of its flusher, whichever is higher.
-  uint8_t GetUtilizationPercent();
 
  private:
   EventLoop& loop_;
@@ -50,9 +44,6 @@ class StoreContext {
   StoreClient peers_;
   BackgroundScheduler background_;
   RequestTotals client_reads_;
-  UtilizationMeter loop_meter_;
-  UtilizationMeter flusher_meter_;
-  IngressMeter ingress_meter_;
 };
 
 }  // namespace walbd

@@ -99,6 +99,8 @@ class ReplicaLog {
   // The cost that this replica's writer may have outstanding: at least kMaxEntryBlocks, and at most
   // kMaxUnstableBlocks / 2.
   virtual uint32_t GetWindowBlocks() const = 0;
+  // See Progress::flusher_load_percent.
+  virtual uint8_t SampleFlusherLoadPercent() = 0;
 
   // Raises the commit seq to `seq`, at most the last seq. The mark joins the next journal write,
   // and starts one itself only after 10 ms or when admission or another mutation waits for it.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/writer_messages.h"
+
 namespace walbd {
 namespace {
 
@@ -87,6 +89,7 @@ bool Throttle::TryAdmit(ThrottleAccount& account, uint32_t cost) {
     if (waiting_.empty()) virtual_time_ = std::max(virtual_time_, account.virtual_time_);
     account.virtual_time_ += cost;
     admitted_blocks_ += cost;
+    load_sample_blocks_ += cost;
     next_admission_time_ = std::max(next_admission_time_, now) + cost * block_time;
     return true;
   }
@@ -124,6 +127,18 @@ void Throttle::Remove(ThrottleAccount& account) {
 uint32_t Throttle::GetWindowBlocks() const {
   return std::clamp<uint32_t>(kTotalWindowBlocks / (waiting_.size() + 1), kMaxEntryBlocks,
                               kMaxUnstableBlocks / 2);
+}
+
+uint8_t Throttle::SampleFlusherLoadPercent() {
+  const TimePoint now = loop_.GetTime();
+  if (now < load_sample_end_time_) return flusher_load_percent_;
+  load_sample_end_time_ = now + kLoadPeriod - loop_.GetUnixTime() % kLoadPeriod;
+  const std::chrono::duration<double> elapsed = now - std::exchange(load_sample_time_, now);
+  const double busy_seconds =
+      static_cast<double>(std::exchange(load_sample_blocks_, 0)) * flush_seconds_ / flushed_blocks_;
+  const double percent = flush_position_ == 0 ? 0 : 100 * busy_seconds / elapsed.count();
+  flusher_load_percent_ = static_cast<uint8_t>(std::min(percent, 100.0));
+  return flusher_load_percent_;
 }
 
 void Throttle::RecordFlush(uint64_t position, double block_count, Duration duration) {

@@ -29,6 +29,8 @@ class Throttle {
   bool HasSpaceForAttach() const;
   void Remove(ThrottleAccount& account);
   uint32_t GetWindowBlocks() const;
+  // The recent admitted rate over the flush rate. It is zero until a flush has been measured.
+  uint8_t SampleFlusherLoadPercent();
 
   // The flusher advanced to about `position`, and passed entries with a total cost of `block_count`
   // in `duration`. It reports many times in a round.
@@ -55,6 +57,10 @@ class Throttle {
   double flush_seconds_ = 1e-4;
   uint64_t admitted_blocks_ = 0;  // Since the last decay.
   uint64_t flush_position_ = 0;
+  TimePoint load_sample_end_time_;
+  TimePoint load_sample_time_;
+  uint64_t load_sample_blocks_ = 0;  // Admitted since then.
+  uint8_t flusher_load_percent_ = 0;
   TimePoint next_admission_time_;
   int64_t virtual_time_ = 0;
   absl::btree_map<std::pair<int64_t, uint64_t>, ThrottleAccount*>

@@ -26,7 +26,12 @@ void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
   WALBD_CHECK(seq <= last_seq_);
   while (completed_seq_ < seq) {
     Slot& slot = GetSlot(++completed_seq_);
-    commit_latency_ += (now - std::exchange(slot.time, now) - commit_latency_) / 16;
+    const Duration latency = now - std::exchange(slot.time, now);
+    commit_latency_ += (latency - commit_latency_) / 16;
+    const uint32_t cost_blocks = slot.request.entry.GetCost();
+    ++commit_totals_.entry_count;
+    commit_totals_.cost_blocks += cost_blocks;
+    commit_totals_.block_seconds += cost_blocks * std::chrono::duration<double>(latency).count();
     if (slot.request.entry.kind != EntryKind::kEpochStart) {
       CompleteWrite(slot);
       continue;

@@ -12,6 +12,13 @@
 
 namespace walbd {
 
+// Sums over the entries that a LogWindow has completed.
+struct CommitTotals {
+  uint64_t entry_count = 0;
+  uint64_t cost_blocks = 0;
+  double block_seconds = 0;  // Each entry's cost times its commit latency.
+};
+
 // The end of a volume's log, in the writer's memory. In order, it holds completed entries that a
 // member has yet to acknowledge, numbered entries that wait for a quorum, and unnumbered writes.
 //
@@ -32,12 +39,14 @@ class LogWindow {
   TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).time; }
   // The recent mean time from the numbering of an entry to its completion.
   Duration GetCommitLatency() const { return commit_latency_; }
+  const CommitTotals& GetCommitTotals() const { return commit_totals_; }
   // Returns the cost of the entries in (after_seq, through_seq].
   uint64_t GetCost(uint64_t after_seq, uint64_t through_seq) const {
     return GetCostBefore(through_seq + 1) - GetCostBefore(after_seq + 1);
   }
   // The cost of the first unnumbered entry, which must exist.
   uint64_t GetNextCost() const { return GetCost(last_seq_, last_seq_ + 1); }
+  uint64_t GetUnnumberedCost() const { return total_cost_ - GetCostBefore(last_seq_ + 1); }
 
   // Queues an unnumbered write or zero entry. `done` may be empty. An entry `is_patch` if it writes
   // a whole block for a client's write of a part of it.
@@ -113,6 +122,7 @@ class LogWindow {
   uint64_t last_resent_seq_ = 0;
   uint64_t total_cost_ = 0;
   Duration commit_latency_{};
+  CommitTotals commit_totals_;
 };
 
 // Returns the content that the write or zero `entry` gives `block`, which it covers.

@@ -145,13 +145,6 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
   return false;
 }
 
-bool MemberSession::ShouldHoldEntry(uint64_t cost_blocks, Duration commit_latency, TimePoint now) {
-  // Its entries wait behind those of the other volumes that share the connection.
-  if (state_ == State::kStreaming)
-    lag_limiter_.OnStoreProgress(exchange_->GetAcknowledgementTime());
-  return lag_limiter_.ShouldHold(cost_blocks, commit_latency, now);
-}
-
 void MemberSession::SendCatchUp(const CatchUpRequest& request) {
   is_catch_up_current_ = true;
   RecordSentMarks(request.marks);
@@ -197,9 +190,7 @@ void MemberSession::OnProgress(const Progress& progress) {
     retry_delay_.Reset();
     is_catch_up_current_ = false;
   } else if (progress.durable_seq > progress_.durable_seq) {
-    const TimePoint now = client_.GetLoop().GetTime();
-    lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq, now);
-    exchange_->RecordAcknowledgement(now);
+    acknowledged_entry_count_ += progress.durable_seq - progress_.durable_seq;
     is_catch_up_current_ = false;
   }
   progress_ = progress;

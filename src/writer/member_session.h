@@ -10,8 +10,8 @@
 #include "base/backoff.h"
 #include "io/event_loop.h"
 #include "protocol/store_client.h"
-#include "writer/lag_limiter.h"
 #include "writer/log_window.h"
+#include "writer/write_pacer.h"
 
 namespace walbd {
 
@@ -83,7 +83,11 @@ class MemberSession : private Exchange::Handler {
     return HasPromised() && promise_.is_unverified &&
            std::exchange(unverified_run_id_, promise_.run_id) != promise_.run_id;
   }
-  LagLimiter& GetLagLimiter() { return lag_limiter_; }
+  // Whether the member acknowledged at about the quorum's rate in the WritePacer's last cycle.
+  bool IsNearlyEqual() const { return is_nearly_equal_; }
+  void EndPacingCycle(const WritePacer& pacer) {
+    is_nearly_equal_ = pacer.IsNearlyEqual(std::exchange(acknowledged_entry_count_, 0));
+  }
   std::string Describe() const;
 
   // Applies a new layout that lists this replica. Attach follows.
@@ -109,8 +113,6 @@ class MemberSession : private Exchange::Handler {
   // Sends the entries that the member's window allows. Returns true if the member needs a
   // SendCatchUp instead.
   bool SendEntries(LogWindow& window, const LogMarks& marks);
-  // Returns whether the next entry must wait, given that the member lags.
-  bool ShouldHoldEntry(uint64_t cost_blocks, Duration commit_latency, TimePoint now);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
   // Returns when the member was last sent marks.
@@ -161,7 +163,8 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;
-  LagLimiter lag_limiter_;
+  uint64_t acknowledged_entry_count_ = 0;  // In the current cycle of the WritePacer.
+  bool is_nearly_equal_ = false;
   Backoff retry_delay_;
   Timer retry_timer_;
 };

@@ -17,8 +17,9 @@ constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
 constexpr uint64_t kLateMemberEntryCount = 16;
-// A member that holds an entry may fall silent, which ends the hold.
-constexpr Duration kHoldCheckInterval = 20ms;
+// A member lags if it lacks an entry that committed this long ago, plus half the commit latency.
+// The lag becomes the clients' stall if another member fails.
+constexpr Duration kLagTolerance = 10ms;
 // New marks wait this long for an entry to ride on. A member may need them to admit more entries,
 // so the delay is short while writes are outstanding (journal/commit-marks.md).
 constexpr Duration kBusyMarksDelay = 10ms;
@@ -99,7 +100,6 @@ void Replicator::UpdateLayout(const VolumeLayout& layout) {
     for (const auto& member : members_) member->SetAttachLayout(layout);
     attacher_.ScheduleEvaluation();  // The layout may have come in a rejection, which ended one.
   } else {
-    holding_member_ = nullptr;
     CreateSessions();
     attacher_.Restart();
   }
@@ -222,7 +222,6 @@ void Replicator::OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) 
                      loop_.GetTime(), adopted_count);
   if (adopted_count > 0) loop_.CountEvent("writer.entries_adopted");
   if (window_.GetLastResentSeq() > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
-  holding_member_ = nullptr;
 }
 
 void Replicator::OnProgress(MemberSession& member) {
@@ -316,69 +315,48 @@ void Replicator::TrimWindow() {
   }
 }
 
-bool Replicator::IsBehindQuorum(const MemberSession& member) const {
-  return member.IsFollowing() && member.GetProgress().durable_seq < window_.GetCompletedSeq();
+void Replicator::StartPacingPhase(TimePoint now) {
+  has_paced_in_phase_ = false;
+  uint8_t flusher_load_percent = 0;
+  for (const auto& member : members_) {
+    if (member->GetCountedSeq() < window_.GetCompletedSeq()) continue;
+    flusher_load_percent =
+        std::max(flusher_load_percent, member->GetProgress().flusher_load_percent);
+  }
+  if (pacer_.StartPhase(window_.GetCommitTotals(), flusher_load_percent, now,
+                        loop_.GetUnixTime())) {
+    for (const auto& member : members_) member->EndPacingCycle(pacer_);
+  }
 }
 
 bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
-  if (!IsBehindQuorum(member)) return false;
-  const uint64_t durable_seq = member.GetProgress().durable_seq;
-  return durable_seq + 1 < window_.GetFirstSeq() ||
-         now - window_.GetCompletionTime(durable_seq + 1) > LagLimiter::kMaxLagTime ||
-         window_.GetCost(durable_seq, window_.GetCompletedSeq()) > LagLimiter::kMaxLagBlocks;
+  const uint64_t next_seq = member.GetProgress().durable_seq + 1;
+  if (!member.IsFollowing() || next_seq > window_.GetCompletedSeq()) return false;
+  return next_seq < window_.GetFirstSeq() ||
+         now - window_.GetCompletionTime(next_seq) > kLagTolerance + window_.GetCommitLatency() / 2;
 }
 
 void Replicator::NumberEntries() {
   if (window_.CountUnnumbered() == 0) return;
   const TimePoint now = loop_.GetTime();
-  if (holding_member_ != nullptr) RecordHold(now);
-  bool was_held = std::exchange(holding_member_, nullptr) != nullptr;
-  absl::InlinedVector<MemberSession*, kMaxMemberCount> pacing_members;
+  if (pacer_.IsPhaseOver(now)) StartPacingPhase(now);
   for (const auto& member : members_) {
-    member->GetLagLimiter().SetLagging(IsLagging(*member, now), now);
-    if (IsBehindQuorum(*member) && member->GetLagLimiter().IsPacing(now))
-      pacing_members.push_back(member.get());
+    if (IsLagging(*member, now)) pacer_.RecordLag(member->IsNearlyEqual(), now);
   }
-  while (window_.CountUnnumbered() > 0 &&
-         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
-    const auto holder = std::ranges::find_if(pacing_members, [&](MemberSession* member) {
-      return member->ShouldHoldEntry(window_.GetNextCost(), window_.GetCommitLatency(), now);
-    });
-    if (holder != pacing_members.end()) {
-      if (!was_held) hold_start_time_ = now;
-      const Duration remaining =
-          hold_start_time_ + LagLimiter::GetMaxHoldTime(window_.GetNextCost()) - now;
-      if (remaining > Duration::zero()) {
-        holding_member_ = *holder;
-        hold_recorded_time_ = now;
-        send_timer_.StartOrKeepEarlier(std::min(remaining, kHoldCheckInterval));
-        return;
+  while (window_.CountUnnumbered() > 0) {
+    const uint64_t uncommitted_blocks =
+        window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq());
+    if (uncommitted_blocks >= kMaxUncommittedBlocks) return;
+    if (pacer_.IsActive(now)) {
+      const uint64_t waiting_blocks =
+          std::min(window_.GetUnnumberedCost(), kMaxUncommittedBlocks - uncommitted_blocks);
+      const Duration delay = pacer_.TryAdmit(window_.GetNextCost(), waiting_blocks, now);
+      if (delay > Duration::zero()) {
+        if (!std::exchange(has_paced_in_phase_, true)) loop_.CountEvent("writer.paced");
+        return send_timer_.StartOrKeepEarlier(delay);
       }
     }
-    was_held = false;
-    for (MemberSession* member : pacing_members) {
-      member->GetLagLimiter().OnEntryNumbered(window_.GetNextCost());
-    }
     window_.NumberNext(attacher_.GetEpoch().epoch, now);
-  }
-}
-
-void Replicator::RecordHold(TimePoint now) {
-  LagLimiter::PeerLoad peers;
-  for (const auto& member : members_) {
-    if (member.get() == holding_member_ || !member->IsFollowing()) continue;
-    const Progress& progress = member->GetProgress();
-    peers.utilization_percent = std::max(peers.utilization_percent, progress.utilization_percent);
-    peers.path_utilization_percent =
-        std::max(peers.path_utilization_percent, progress.path_utilization_percent);
-    peers.report_time =
-        std::max(peers.report_time, member->GetLagLimiter().GetAcknowledgementTime());
-  }
-  if (holding_member_->GetLagLimiter().RecordHold(window_.GetNextCost(), now - hold_recorded_time_,
-                                                  peers, now)) {
-    loop_.CountEvent("writer.slow_member_ignored");
-    spdlog::warn("volume {}: the replica at {} is far slower than its peers and is left behind",
-                 layout_.name, holding_member_->GetMember().store.address);
   }
 }
 

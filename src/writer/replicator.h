@@ -13,6 +13,7 @@
 #include "writer/read_dispatcher.h"
 #include "writer/third_copy_delay.h"
 #include "writer/witness_keeper.h"
+#include "writer/write_pacer.h"
 
 namespace walbd {
 
@@ -74,9 +75,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnSendTimer();
   void SendEntries();
   void NumberEntries();
-  bool IsBehindQuorum(const MemberSession& member) const;
+  void StartPacingPhase(TimePoint now);
   bool IsLagging(const MemberSession& member, TimePoint now);
-  void RecordHold(TimePoint now);
   void TrimWindow();
   void SendCatchUp(MemberSession& member);
   void SendStaleMarks();
@@ -89,9 +89,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   LogMarks marks_;
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
-  MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
-  TimePoint hold_start_time_;
-  TimePoint hold_recorded_time_;
+  WritePacer pacer_{loop_.GetTime()};
+  bool has_paced_in_phase_ = false;
   MemberSessions members_;
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;

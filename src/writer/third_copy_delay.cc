@@ -37,8 +37,6 @@ void ThirdCopyDelay::Update() {
 TimePoint ThirdCopyDelay::ComputeSendTime(TimePoint deadline) const {
   if (member_index_ >= members_.size()) return TimePoint::min();
   MemberSession& member = *members_[member_index_];
-  // New entries may be held until it acknowledges these.
-  if (member.GetLagLimiter().IsPacing(loop_.GetTime())) return TimePoint::min();
   const uint64_t sent_seq = member.GetSentSeq();
   const auto is_counted = [this](size_t index) {
     return index != member_index_ && members_[index]->IsStreaming() &&

@@ -34,26 +34,10 @@ static int read_file(const char* path, char* data, size_t size, off_t offset,
   }
   return has_marker("fail-reads") ? -EIO : get_result(pread(file->fh, data, size, offset));
 }
-// A token bucket that admits one call every `interval_us`, with a burst of 100 ms.
-static void limit_rate(long interval_us) {
-  static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-  static long next_time_us;
-  struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
-  long now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
-  pthread_mutex_lock(&mutex);
-  if (next_time_us < now_us - 100000) next_time_us = now_us - 100000;
-  next_time_us += interval_us;
-  long delay_us = next_time_us - now_us;
-  pthread_mutex_unlock(&mutex);
-  if (delay_us > 0) usleep(delay_us);
-}
 static int write_file(const char* path, const char* data, size_t size, off_t offset,
                       struct fuse_file_info* file) {
   while (has_marker("hang-writes")) usleep(10000);
   if (has_marker("slow")) usleep(10000);
-  if (has_marker("limit-1000-iops")) limit_rate(1000);
-  if (has_marker("limit-500-iops")) limit_rate(2000);
   int result = get_result(pwrite(file->fh, data, size, offset));
   return result >= 0 && result < size ? -ENOSPC
                                       : result;  // FUSE would report a short direct write as EIO.

@@ -3,7 +3,6 @@
 `fail-reads` makes reads return EIO, `fail-syncs` does so for syncs, `slow` adds 10 ms to each
 write, and `hang-writes` blocks writes. `fail-read-OFFSET` fails the reads that include that block.
 No fault changes a stored byte. It needs gcc and libfuse3-dev.
-`limit-1000-iops` and `limit-500-iops` cap the rate of writes.
 """
 from full_file_system import *
 

@@ -122,7 +122,6 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.refused",
       "writer.refused_by_record",
       "writer.settings_applied",
-      "writer.slow_member_ignored",
       "writer.standby_maintenance",
       "writer.start_timeout",
       "writer.takeover",

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <span>
 #include <vector>
 
 #include "store/superblock.h"
@@ -62,21 +63,22 @@ class SlowFlusherTest : public ::testing::TestWithParam<int> {
                                .store = {.flusher_count = 8}}}};
 };
 
-TEST_P(SlowFlusherTest, F1RateFollowsTheSlowestFlusherWithoutOscillating) {
+TEST_P(SlowFlusherTest, F1RateDoesNotOscillateBesideASlowerFlusher) {
   SetBlockWriteTime(kA, kBlockWriteTime);
   SetBlockWriteTime(kB, kBlockWriteTime);
   SetBlockWriteTime(kC, kBlockWriteTime * GetParam() / 100);
   StartWrites();
   scenario_.RunFor(1s);  // The journals absorb the first writes.
-  std::vector<uint64_t> write_counts(20);
+  std::vector<uint64_t> write_counts(40);
   std::ranges::generate(write_counts, [this] { return CountWrites(100ms); });
   SCOPED_TRACE(fmt::format("writes per 100 ms: {}", write_counts));
+  // When the writers leave a member behind, the peers' journals absorb one more burst.
+  const uint64_t max_settled_count = std::ranges::max(std::span(write_counts).subspan(20));
   std::ranges::sort(write_counts);
   const uint64_t median = write_counts[write_counts.size() / 2];
   EXPECT_GT(write_counts.front(), median * 7 / 10);
-  EXPECT_LT(write_counts.back(), median * 13 / 10);
+  EXPECT_LT(max_settled_count, median * 13 / 10);
   EXPECT_GT(scenario_.GetEventCount("store.throttled"), 0);
-  EXPECT_EQ(scenario_.GetEventCount("writer.slow_member_ignored"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Percent, SlowFlusherTest, ::testing::Values(120, 200));

@@ -67,18 +67,17 @@ class SlowNetworkTest : public BulkWriteTest {
 };
 
 TEST_F(SlowNetworkTest, ReplicaOnASlightlySlowerPathStaysCurrent) {
-  const uint64_t slow_bytes_per_second = kFastBytesPerSecond * 6 / 10;
+  const uint64_t slow_bytes_per_second = kFastBytesPerSecond * 9 / 10;
   scenario_.GetNetwork().SetBandwidth("node2", slow_bytes_per_second);
   StartWrites();
-  EXPECT_GT(MeasureRate(8s), slow_bytes_per_second * 8 / 10);
-  EXPECT_EQ(scenario_.GetEventCount("writer.slow_member_ignored"), 0);
+  EXPECT_GT(MeasureRate(16s), slow_bytes_per_second * 9 / 10);
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
 }
 
 TEST_F(SlowNetworkTest, R15ReplicaOnATenTimesSlowerPathDoesNotSetTheRate) {
   scenario_.GetNetwork().SetBandwidth("node2", kFastBytesPerSecond / 10);
   StartWrites();
-  EXPECT_GT(MeasureRate(6s), kFastBytesPerSecond * 7 / 10);
+  EXPECT_GT(MeasureRate(6s), kFastBytesPerSecond * 9 / 10);
 }
 
 // One gateway per volume. The gateways share each node's link, which limits the rate.
@@ -93,16 +92,14 @@ class SharedLinkTest : public BulkWriteTest {
   }
 };
 
-TEST_F(SharedLinkTest, ReplicaWithAThirdOfTheBandwidthStaysCurrent) {
+TEST_F(SharedLinkTest, R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate) {
   scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond / 3);
   StartWrites();
-  EXPECT_GT(MeasureRate(6s), kLinkBytesPerSecond / 3 * 8 / 10);
-  EXPECT_EQ(scenario_.GetEventCount("writer.slow_member_ignored"), 0);
-  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
+  EXPECT_GT(MeasureRate(6s), kLinkBytesPerSecond * 9 / 10);
 }
 
-TEST_F(SharedLinkTest, ReplicaWithHalfTheBandwidthRejoinsAfterAPause) {
-  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond / 2);
+TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
+  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond * 3 / 2);
   StartWrites();
   scenario_.RunFor(200ms);
   scenario_.GetNode(kC).Pause();
@@ -110,7 +107,7 @@ TEST_F(SharedLinkTest, ReplicaWithHalfTheBandwidthRejoinsAfterAPause) {
     return scenario_.GetEventCount("writer.member_left_window") == kLoadedVolumeCount;
   });
   scenario_.GetNode(kC).Resume();
-  scenario_.RunFor(8s);
+  EXPECT_GT(MeasureRate(8s), kLinkBytesPerSecond * 8 / 10);
   EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);

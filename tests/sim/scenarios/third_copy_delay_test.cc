@@ -102,7 +102,6 @@ TEST_P(ThirdCopyDelayTest, SilentMemberDelaysOnlyOneWriteAndByLittle) {
     const Duration healthy_latency = WriteSerially();
     const uint64_t late_count = scenario_.GetEventCount("writer.quorum_late");
     scenario_.Partition(kFirstGateway, {node});
-    // These end before the member lags for LagLimiter::kMaxLagTime.
     EXPECT_LE(WriteSerially(20), 4 * healthy_latency);
     EXPECT_LE(scenario_.GetEventCount("writer.quorum_late"), late_count + 1);
     scenario_.GetNetwork().HealAll();
