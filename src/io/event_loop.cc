@@ -61,16 +61,15 @@ Task<> Sleep(EventLoop& loop, Duration delay) {
   co_await expired;
 }
 
-Condition::Condition(EventLoop& loop)
-    : loop_(loop), waiters_(std::make_shared<std::vector<Timer*>>()) {}
+Condition::~Condition() {
+  for (Waiter* waiter : waiters_) waiter->condition = nullptr;
+}
 
 Task<> Condition::Wait(std::optional<Duration> timeout) {
   Future<> notified;
-  Timer timer(loop_, notified.MakeCallback());
-  if (timeout) timer.Start(*timeout);
-  waiters_->push_back(&timer);
-  auto unregister = [waiters = waiters_](Timer* waiter) { std::erase(*waiters, waiter); };
-  const std::unique_ptr<Timer, decltype(unregister)> registration(&timer, unregister);
+  Waiter waiter{this, Timer(loop_, notified.MakeCallback())};
+  if (timeout) waiter.timer.Start(*timeout);
+  waiters_.push_back(&waiter);
   co_await notified;
 }
 

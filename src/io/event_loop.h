@@ -115,19 +115,30 @@ Task<> Sleep(EventLoop& loop, Duration delay);
 // Lets tasks wait for a change of state: `while (!predicate) co_await condition.Wait();`.
 class Condition {
  public:
-  explicit Condition(EventLoop& loop);
+  explicit Condition(EventLoop& loop) : loop_(loop) {}
+  Condition(const Condition&) = delete;
+  Condition& operator=(const Condition&) = delete;
+  ~Condition();
 
   // Resumes after the next NotifyAll, or after `timeout`.
   Task<> Wait(std::optional<Duration> timeout = std::nullopt);
   // Waiters resume from the event loop, not inside this call.
   void NotifyAll() {
-    for (Timer* waiter : *waiters_) waiter->Defer();
+    for (Waiter* waiter : waiters_) waiter->timer.Defer();
   }
 
  private:
+  struct Waiter {
+    ~Waiter() {
+      if (condition != nullptr) std::erase(condition->waiters_, this);
+    }
+
+    Condition* condition;  // Null once that is destroyed.
+    Timer timer;
+  };
+
   EventLoop& loop_;
-  // Shared with the waiters, which may be destroyed after the condition.
-  std::shared_ptr<std::vector<Timer*>> waiters_;
+  std::vector<Waiter*> waiters_;
 };
 
 }  // namespace walbd

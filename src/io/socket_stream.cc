@@ -52,6 +52,7 @@ SocketStream::SocketStream(SocketContext& context)
       notification_timer_(context.loop, [this] { NotifyHandler(); }) {}
 
 SocketStream::~SocketStream() {
+  if (context_.receiving_stream == this) context_.receiving_stream = nullptr;
   if (flush_index_) context_.streams_to_flush[*flush_index_] = nullptr;
   if (tls_session_) tls_session_->SendClosingAlert(socket_);
 }
@@ -103,7 +104,7 @@ Task<> SocketStream::Establish(FileDescriptor socket) {
 }
 
 Result<DetachedStream> SocketStream::Detach() {
-  WALBD_CHECK(!is_in_receive_callback_);
+  WALBD_CHECK(context_.receiving_stream != this);
   if (error_) return std::unexpected(*error_);
   if (!socket_.IsValid()) return MakeError(ErrorCode::kUnavailable, "the stream is not connected");
   registration_.Remove();
@@ -267,14 +268,13 @@ void SocketStream::ReadSocket() {
 }
 
 void SocketStream::NotifyHandler() {
-  const Lifetime::Observer observer = lifetime_.Observe();
+  SocketContext& context = context_;
   while (CanReceive() && !has_reported_error_ && receive_buffer_.GetSize() >= required_size_) {
     const StreamHandler* handler = handler_;
     const Buffer data = receive_buffer_.GetBytes();
-    is_in_receive_callback_ = true;
+    context.receiving_stream = this;
     const auto [consumed_size, required_size] = handler_->OnReceive(data);
-    if (observer.expired()) return;
-    is_in_receive_callback_ = false;
+    if (std::exchange(context.receiving_stream, nullptr) == nullptr) return;  // It was destroyed.
     if (consumed_size != 0) receive_buffer_.Consume(consumed_size);
     if (handler_ != handler) continue;
     // A handler that consumed nothing is not called again with the same bytes, unless it paused.

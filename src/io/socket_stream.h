@@ -9,7 +9,6 @@
 #include "base/task.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
-#include "io/lifetime.h"
 #include "io/poller.h"
 #include "io/receive_buffer.h"
 #include "io/send_queue.h"
@@ -35,6 +34,7 @@ struct SocketContext {
   BufferArena receive_arena;
   std::vector<Buffer> free_send_chunks;
   std::vector<SocketStream*> streams_to_flush;  // Null where a stream was destroyed.
+  SocketStream* receiving_stream = nullptr;  // Set while it exists and is in its OnReceive.
 };
 
 // A Stream on a non-blocking socket. It makes at most one recv per iteration. The kernel holds no
@@ -113,10 +113,8 @@ class SocketStream final : public Stream {
   ReceiveBuffer receive_buffer_;
   size_t required_size_ = 1;
   bool is_receive_paused_ = false;
-  bool is_in_receive_callback_ = false;
 
   Timer notification_timer_;
-  Lifetime lifetime_;
   TaskGroup connect_task_;
 };
 

@@ -145,9 +145,8 @@ void StoreDevice::Write(uint64_t offset, BufferList data, Device::Durability dur
 void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
   if (error_) return;
   const PendingWrite& request = *write;
-  std::optional<uint64_t> flush_id;
   if (request.durability == Device::Durability::kOnCompletion) {
-    flush_id = StartFlush();
+    write->flush_id = StartFlush();
   } else if (is_rewriting_ && !request.is_rewrite) {
     return held_writes_.push_back(std::move(write));
   } else {
@@ -155,23 +154,27 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
   }
   write->age_bucket_id = request_ages_.StartRequest(loop_.GetTime());
   device_->Write(request.offset, request.data, request.durability,
-                 [this, flush_id, write = std::move(write)](Status status) mutable {
-                   request_ages_.FinishRequest(write->age_bucket_id);
-                   if (error_) return;
-                   if (flush_id) {
-                     FinishFlush(*flush_id, status);
-                   } else if (--unsynced_in_flight_count_ == 0 && is_rewriting_) {
-                     completed_.NotifyAll();
-                   }
-                   if (!status && status.error().code == ErrorCode::kNoSpace)
-                     return OnNoSpace(std::move(write), status.error());
-                   if (!status) return Fail(std::move(status.error()));
-                   if (write->is_waiting_for_space)
-                     no_space_offsets_.erase(no_space_offsets_.find(write->offset));
-                   if (!flush_id && !write->is_rewrite)
-                     unsynced_writes_.AddWrite(write->offset, std::move(write->data));
-                   write->done();
+                 [this, write = std::move(write)](const Status& status) mutable {
+                   OnWritten(std::move(write), status);
                  });
+}
+
+void StoreDevice::OnWritten(std::unique_ptr<PendingWrite> write, const Status& status) {
+  request_ages_.FinishRequest(write->age_bucket_id);
+  if (error_) return;
+  const bool is_flush = write->durability == Device::Durability::kOnCompletion;
+  if (is_flush) {
+    FinishFlush(write->flush_id, status);
+  } else if (--unsynced_in_flight_count_ == 0 && is_rewriting_) {
+    completed_.NotifyAll();
+  }
+  if (!status && status.error().code == ErrorCode::kNoSpace)
+    return OnNoSpace(std::move(write), status.error());
+  if (!status) return Fail(status.error());
+  if (write->is_waiting_for_space) no_space_offsets_.erase(no_space_offsets_.find(write->offset));
+  if (!is_flush && !write->is_rewrite)
+    unsynced_writes_.AddWrite(write->offset, std::move(write->data));
+  write->done();
 }
 
 void StoreDevice::OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error) {

@@ -110,12 +110,14 @@ class StoreDevice {
     bool is_rewrite = false;
     bool is_waiting_for_space = false;
     uint64_t age_bucket_id = 0;
+    uint64_t flush_id = 0;  // Of a durable write.
   };
 
   // Runs from a read error until a superblock is readable.
   Task<> ProbeUntilReadable();
   void RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);
   void Submit(std::unique_ptr<PendingWrite> write);
+  void OnWritten(std::unique_ptr<PendingWrite> write, const Status& status);
   void OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error);
   // Returns the id of a sync or durable write that is about to be submitted.
   uint64_t StartFlush();
