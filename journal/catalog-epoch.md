@@ -35,7 +35,7 @@ Tombstones are a queue of 48 KiB in the store's properties. Removing them by age
 The list of replicas that a recovery discards is in the etcd record, and not in the layout. That is deliberate: when etcd loses the
 recovery, it loses the list, and exactly then the discarded replicas may have served again and must be kept.
 
-A confined gateway is not trusted, so its report stops only its own attaches and the administrative commands, and its epoch number is never used.
+A confined gateway is not trusted, so its report holds only the administrative commands and the attaches of its own volumes, and its epoch number is never used.
 
 The write-off is the existing `catalog rebuild --ignore-absent-stores`, so the documented procedure after a loss of etcd is unchanged.
 

@@ -85,9 +85,12 @@ sector has another index. What remains is a sector that returns to content that 
 **No recovery can detect that exception.** If a sector of B returns to the content just before B, the disk equals, byte for byte, one on which the power failed before that sector was
 written. That history must be served without the third replica. It is the [rollback of a disk](bugs/known3_old_disk_votes.md), which only witnesses outside the disk can show.
 
-Three narrower cases follow from the invariants, and not from necessity:
+Two narrower cases follow from the invariants, and not from necessity:
 
 - Batches from before the switch have no stamps, and keep the limits of their version.
-- The first sector of a store's first stamped batch is not covered by an earlier descriptor. If its stamp is destroyed, and no later header proves it durable, the batch counts as
-  torn. The same holds after a batch that fills the journal to its last byte during the lap of stamping.
 - Damage to the free sector just after the last batch causes a wait although nothing was lost.
+
+No descriptor covers the first sector of a store's first stamped batch, or of the batch after one that fills the journal during the lap of stamping. The store records
+that position in a property before it writes the batch. An empty batch in front was rejected, because one erasure can cover both. The very first batch of a store
+needs no record: a store that loses it has no replica. A shard has no properties. So the split stamps its first block, and its batches do not fill a
+journal that is still being stamped, except for the boot record after damage.

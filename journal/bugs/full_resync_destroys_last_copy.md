@@ -1,6 +1,6 @@
 # A resync without a record of changes destroyed the last intact copy of a block
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that read the [fix for unproven logs](unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
@@ -16,7 +16,7 @@ unproven and the source's list was incremental.
 A store of format version 1 sends no copy, because the extension would raise its peer's version. Release 0.2 ignores the extension.
 
 **Cost.** One request for each such block and peer. A lost checksum proves nothing, and neither does a CRC32C from before format version 3.
-If both peers have only that, the replica still stores the block as damaged. Keeping the copy unchecked could serve an outdated block, and
+If both peers had only that, the replica still stored the block as damaged. Keeping the copy unchecked could serve an outdated block, and
 [never accepting damage](../resync-from-damaged-source.md) would not make the copy readable.
 
 **Test.** `ResyncDamageTest.S9ResyncKeepsACopyThatMatchesTheStoredHash`, and `S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc` for the
@@ -35,8 +35,13 @@ Likewise, an equal CRC32C fits an overwrite of a block that embeds its own. Only
   the mark, and the number of such blocks is unbounded. A list of hashes in the metadata was rejected: one lost sector affects 1,024 blocks.
 - A learner waits while a voter has a doubtful copy, because the end of its resync would let the controller delete that voter.
 
-**Limits.** Before the switch to version 4, an undecided copy is still stored as damaged. If a doubtful copy is itself damaged later, its mark looks
-like the checksum of other content, and a third replica's copy then counts as outdated. Two operators who accept different copies of one block at the
-same moment can make the replicas differ, which `volume verify` reports. These limits were found by reading, and have no expected failure.
+**Four more cases,** found by a model that read this fix:
 
-**Tests.** `tests/cluster/test_doubtful_blocks.py`.
+| Case | Fix |
+|---|---|
+| Before format version 4, an undecided copy was stored as damaged | The resync waits for the switch, or for a write of the block. Writing the mark early was rejected, because release 0.3 takes it for the hash of other content |
+| A doubtful copy was damaged later. Its mark then looked like the hash of other content, and a third copy counted as outdated | The replica records that it has such marks, and calls no copy different until it has no damaged block |
+| The own copy was unreadable for a moment while the peers had no checksum, and was overwritten as damaged | The resync waits for every unreadable own copy that no peer supplies |
+| Two operators accepted different copies of one block at once, and the replicas differed | A replica refuses its peers' reads of a block while it accepts that block, so at least one of the two fails |
+
+**Tests.** `tests/cluster/test_doubtful_blocks.py`, and the `S9` cases of `LostChecksumTest`.

@@ -24,7 +24,13 @@ precedes A's last execution. That alone fails if both are unpublished at the cra
 counter in the in-flight region and resubmit in its order. Reads do not wait. The tests are
 `VhostUserDeviceTest.WriteWaitsUntilTheEarlierWritesThatItOverlapsArePublished` and `RestartKeepsTheOrderOfWritesAcrossQueues`.
 
-**What remains.** An NBD client with several connections, or with a write of over 256 KiB, that reads and rewrites bytes while its own write of them
-is unanswered can still read A, B, A. The resent A has the same bytes as a new write of that data, which must take effect, and the gateway
+**Third fix, for one NBD connection.** The rule of vhost-user holds there already: entries commit in the order of their requests, so A's reply precedes B's, and
+that of any read that shows B. The open case was another. A write of over 256 KiB, or with a partial block, commits as several entries, so a read could show A
+before A's reply. After a restart QEMU may send a queued B and a read before the resent A. The reply to such a read now follows A's (`MultiEntryWrites`), so a
+write that the client has read is never resent. The gateway compares the data, so a read that shows nothing of A does not wait on a full file system,
+unless A exceeds 4 MiB. The test is `ConnectionTest.ReplyToAReadThatShowsAPartOfAWriteFollowsTheReplyToThatWrite`.
+
+**What remains.** An NBD client can still read A, B, A if it reads and rewrites the bytes of its unanswered A on another connection, or after the restart
+and before it resends A. The resent A has the same bytes as a new write of that data, which must take effect, and the gateway
 cannot know which of its replies arrived.
 [The other options](../resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.

@@ -16,8 +16,9 @@ No later header shows that the last batch was durable, so recovery cut it as tor
 
 From format version 4 on, [every journal sector has a stamp](../journal-stamps.md), which tells an unwritten sector from a damaged one. A torn batch is cut at
 once. A damaged one is cut too, but the store's replicas become unverified and wait for both peers. What remains is a sector that returns exactly to its
-earlier content, which is a [rollback](known3_old_disk_votes.md), and the [narrower cases](../journal-stamps.md#what-remains-undetectable) around the switch to
-version 4. The expected failure is the case `reverted_payload` in `test_rollback.py`.
+earlier content, which is a [rollback](known3_old_disk_votes.md), and a batch from before version 4, for which
+[no recovery can tell](#what-remained). The expected failures are the case `reverted_payload` and
+`test_r9_two_erased_blocks_in_a_last_batch_of_version_3_do_not_lose_a_write` in `test_rollback.py`.
 
 ## Earlier fix, for format version 3
 
@@ -47,7 +48,7 @@ acknowledgement, and damage that also covers the adjacent header would lose the 
 Reporting the cut entries as possibly acknowledged, and waiting for the third replica, was rejected. A power cut under load tears the
 last batch as a rule, so two replicas would then not serve without the third.
 
-The wrong step in this argument is "arbitrary guest data": the store decides what the previous lap leaves in a sector.
+The wrong step in this argument is "arbitrary guest data": the store decides what the previous lap leaves in a sector. It holds for batches of version 3, whose ring has no stamps.
 
 ## Tests
 

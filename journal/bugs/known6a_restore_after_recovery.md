@@ -21,18 +21,22 @@ not seen it either. Or an operator gives those stores up. The discarded replicas
 what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
-**Detectable, but open.** `test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore` is the expected failure of the first case, in which
-`catalog restore` does not help. The second was found by reading, and has no test.
+**Two detectable cases,** which the first version of the gate missed:
 
-- `VmRegistry::Attach` bypasses the `CatalogGate` for every guest that has a version of the volume, so that a VM survives its gateway's restart. That
-  includes a guest from before the recovery that reconnects, or that is restored into a QEMU whose handshake preceded the loss. It can write to the discarded replicas
-  while the catalog is unconfirmed. Any restored guest with a vhost-user disk could, until the handshake of a QEMU with `-incoming` had to pass the gate
-  (`test_saved_vm_is_restored_only_once_the_catalog_is_confirmed`). A gate at the token's arrival would stall a running VM at the end of its live migration.
-- A gateway's report stops only its own attaches (`CatalogWitness::CheckCatalog`), because a confined gateway must not be able to stop the cluster's. While no
-  store has noticed the restore, a gateway that has not seen the recovery attaches the discarded replicas.
+- A guest that had a version of the volume bypassed the `CatalogGate`, so that a VM survives its gateway's restart. A VM that the recovery had fenced did too.
+- A gateway's report stopped only its own attaches, because a confined gateway must not be able to stop the cluster's.
+
+A recovery leaves its layout on a voter of the layout that it replaces. So both kinds of attach now proceed once the catalog is confirmed, or once *every* voter has
+answered with no later layout. Holding them until the confirmation would stop every VM whose gateway restarts while any node is down. The cost is that such a VM
+waits while the catalog is unconfirmed and one of its own three nodes is down, which equals the history with a recovery.
+
+A confined gateway's report applies only to the volumes that the restored catalog grants to it. For any other volume, a true report equals a false one, with which
+that gateway could stop the attaches of other tenants. Signed epochs would tell them apart, but only a node or a controller has the key to check one.
+A recovery `--from` a kept replica that is no voter is noticed only by the confirmation.
 
 No write is destroyed in any of these cases. When a witness returns, the record gets the recovered layout, and the replicas that served meanwhile are kept. `force-recover
 --from` chooses between the two sides.
 
 **Tests.** `CatalogEpochTest.RestoreFromBeforeARecoveryHoldsAttachesUntilEveryStoreHasAnswered`, `test_restore_of_etcd_from_before_the_recovery` and
-`test_gateway_alone_notices_a_restore`. `test_restore_that_no_running_process_can_see` checks that both sides survive, and is expected to fail at its first read.
+`test_gateway_alone_notices_a_restore`, `test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore`, and
+`test_report_of_a_confined_gateway_holds_attaches`, whose case without a grant is expected to fail. `test_restore_that_no_running_process_can_see` checks that both sides survive, and is expected to fail at its first read.

@@ -19,4 +19,9 @@ disconnected. A token in the export name [was rejected](../vm-identity.md), beca
 Two TCP clients may differ in address or certificate, but neither shows that a client is a VM, and plain clients on several hosts must share a volume.
 Nor does a closed TCP connection show whether its VM has exited, so the attachment could end only by a timeout, which admits the second writer again.
 
-**Test.** `test_second_vm_behind_a_proxy_is_refused_without_an_attachment` in `tests/cluster/test_named_attachments.py`, which is expected to fail.
+A QEMU with a plain name that `/proc` hides cannot be recognized either. `qemu-system` and `qemu-io` share their NBD client, so they send the same bytes, and
+can have the same user, cgroup and security label. A process id and a pidfd, which remain, do not name the program. Two hidden `qemu-io` processes must share a volume, so two
+hidden VMs do. Refusing every hidden client would stop `nbdcopy` and fio in any container. The arguments of `volume attach-args` have the volume's id, and are refused.
+
+**Tests.** `test_second_vm_behind_a_proxy_is_refused_without_an_attachment` and `test_second_vm_with_a_plain_name_is_refused_although_proc_hides_it` in
+`tests/cluster/test_named_attachments.py`, which are expected to fail.

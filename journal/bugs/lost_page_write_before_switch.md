@@ -1,6 +1,6 @@
 # A checksum page that missed a write before format version 3 makes blocks read as zeros
 
-Status: open
+Status: partly fixed
 
 **Found by** a model that tested the store.
 
@@ -23,9 +23,31 @@ hole may cover earlier or discarded data. The missing field is the home page's v
 then passed. But the peers' pages have version 0 too. A volume with one written block and no fault returned EIO after a restart of its three nodes, and
 read correctly without the change. It was not kept.
 
-**Not built.** Reading a page back, or comparing it with memory in the scrub, misses every page that 0.1 or 0.2 wrote, and one that is reverted later. Only the peers
-have the missing information. Comparing each old extent's holes with theirs, as `volume verify` does, needs no new format. It is a new repair mechanism though, and
-until it had reached an extent, every read of a hole there would need a second replica.
+Reading a page back, or comparing it with memory in the scrub, misses every page that 0.1 or 0.2 wrote. Only the peers have the missing information.
 
-**Test.** `tests/reproductions/store/lost_page_write_before_switch.py`, which is expected to fail. It restores the page's earlier content
-while the node is stopped. With `--control`, the writes follow the switch, and the blocks are repaired.
+**Fix.** `HoleAuditor` compares the block list of every replica from before format version 4 with a peer's, once. A page's version does not show whether it
+needs that: a compaction carries a false hole into a versioned page, and a resync carries it to a new store.
+
+| The peers | The replica |
+|---|---|
+| One agrees on whether the block is a hole | Keeps it |
+| Two have data, and it has a hole | Copies the data |
+| Two have a hole, and it has data | Keeps the data as doubtful, from format version 4 on. Clients read the hole |
+| One disagrees, and the third does not answer | Waits for the third or for a write, and counts the block as damaged |
+
+A replica refuses a client's read of an unaudited block, and audits that block next. It also refuses a resync or a repair, unless no other voter answers.
+The audit reads the checksum pages of two replicas, 0.1% of the allocated bytes each. Before the switch it cannot record its end, and runs at each start.
+
+The first version let two holes overwrite the data, since a lost discard looks like that. But so does one lost write that an earlier resync has copied, and
+the data was then the last copy.
+
+**What remains.**
+
+- Two replicas have the same false hole. *Proof that no rule can serve the data:* a discard changes only checksums. So all three disks are as in a history in
+  which the block was discarded and the third disk missed that page write, where the hole is the right answer.
+- A node that still runs release 0.3 serves its false holes.
+- A resync copies a false hole while no other voter answers. Waiting would stop a volume that has one node down and one lagging, whether or not it has
+  the bug. The third replica keeps its data as doubtful when it returns.
+
+**Tests.** `LostChecksumTest`, and `tests/reproductions/store/lost_page_write_before_switch.py`, which restores a page's earlier content on two nodes and is
+expected to fail. With `--control` it does so on one, and passes.

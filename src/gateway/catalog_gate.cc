@@ -2,16 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <fstream>
 #include <utility>
 
+#include "io/concurrency.h"
 #include "io/durable_file.h"
 #include "metadata/catalog.h"
+#include "metadata/certificate_list.h"
+#include "metadata/keys.h"
 
 namespace walbd {
 namespace {
 
 constexpr Duration kConfirmationPollInterval = 250ms;
+constexpr Duration kVoterTimeout = 1s;
+
+std::unexpected<Error> RefuseUnconfirmedAttach(EventLoop& loop, const std::string& volume_name) {
+  loop.CountEvent("gateway.attach_refused_unconfirmed");
+  return MakeUnconfirmedError("attach volume " + volume_name);
+}
 
 }  // namespace
 
@@ -27,9 +37,17 @@ void SaveCatalogEpoch(const std::filesystem::path& path, const CatalogEpoch& epo
   if (!saved) spdlog::error("the catalog epoch is not saved: {}", saved.error().message);
 }
 
-CatalogGate::CatalogGate(KeyValueStore& store, std::string gateway_name, CatalogEpoch saved_epoch,
-                         EpochSaver save_epoch)
+bool CatalogGate::LossReports::HasGatewayReport(const VolumeLayout& layout) const {
+  return has_trusted_gateway ||
+         std::ranges::any_of(confined_gateway_names, [&](const std::string& name) {
+           return std::ranges::binary_search(layout.settings.granted_gateways, name);
+         });
+}
+
+CatalogGate::CatalogGate(KeyValueStore& store, StoreClient& store_client, std::string gateway_name,
+                         CatalogEpoch saved_epoch, EpochSaver save_epoch)
     : batching_store_(store),
+      store_client_(store_client),
       save_epoch_(std::move(save_epoch)),
       witness_(store,
                {.history = {.epoch = saved_epoch},
@@ -38,30 +56,120 @@ CatalogGate::CatalogGate(KeyValueStore& store, std::string gateway_name, Catalog
 
 Task<Result<VolumeLayout>> CatalogGate::LookUpForNewAttach(std::string volume_name) {
   EventLoop& loop = batching_store_.GetLoop();
+  Catalog catalog(batching_store_);
   const TimePoint deadline = loop.GetTime() + kConfirmationTimeout;
   for (;; co_await Sleep(loop, kConfirmationPollInterval)) {
-    Future<Result<bool>> check;
-    check_callbacks_.push_back(check.MakeCallback());
-    if (check_task_.GetTaskCount() == 0) check_task_.Spawn(RunChecks());
-    const Result<bool> is_confirmed = co_await check;
-    if (!is_confirmed) co_return std::unexpected(is_confirmed.error());
-    if (*is_confirmed) break;
-    if (loop.GetTime() >= deadline) {
-      loop.CountEvent("gateway.attach_refused_unconfirmed");
-      co_return MakeUnconfirmedError("attach volume " + volume_name);
+    const Result<LossReports> reports = co_await WaitForCheck();
+    if (!reports) co_return std::unexpected(reports.error());
+    if (!reports->is_unconfirmed) {
+      Result<VolumeLayout> layout = co_await catalog.LookUpVolume(volume_name);
+      if (!layout || !reports->HasGatewayReport(*layout)) co_return layout;
+      std::optional<VolumeLayout> proven = co_await FetchLayoutFromVoters(std::move(*layout));
+      if (proven) co_return std::move(*proven);
     }
+    if (loop.GetTime() >= deadline) co_return RefuseUnconfirmedAttach(loop, volume_name);
   }
-  Catalog catalog(batching_store_);
-  co_return co_await catalog.LookUpVolume(std::move(volume_name));
 }
 
-// Each callback gets the result of a check that began after it was queued.
+// The voters are asked only if etcd is slow or unconfirmed, which saves a connection to each.
+Task<Result<VolumeLayout>> CatalogGate::LookUpForResumedAttach(VolumeLayout layout) {
+  EventLoop& loop = batching_store_.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kConfirmationTimeout;
+  std::optional<VolumeLayout> confirmed;
+  Condition finished(loop);
+  TaskGroup confirmation;
+  confirmation.Spawn(WaitForConfirmedLayout(layout, confirmed, finished));
+  while (true) {
+    if (!confirmed) co_await finished.Wait(kConfirmationPollInterval);
+    if (confirmed) co_return std::move(*confirmed);
+    if (loop.GetTime() >= deadline) co_return RefuseUnconfirmedAttach(loop, layout.name);
+    std::optional<VolumeLayout> proven = co_await FetchLayoutFromVoters(layout);
+    if (proven) co_return std::move(*proven);
+  }
+}
+
+// The record is read after the check, because a confirmation may have rewritten it.
+Task<> CatalogGate::WaitForConfirmedLayout(VolumeLayout layout, std::optional<VolumeLayout>& result,
+                                           Condition& finished) {
+  Catalog catalog(batching_store_);
+  for (bool has_seen_report = false;; has_seen_report = true) {
+    if (has_seen_report) co_await Sleep(batching_store_.GetLoop(), kConfirmationPollInterval);
+    const Result<LossReports> checked = co_await WaitForCheck();
+    const LossReports reports = checked.value_or(last_reports_);
+    if (reports.is_unconfirmed || reports.HasGatewayReport(layout)) continue;
+    Result<VolumeLayout> recorded = MakeError(ErrorCode::kUnavailable, "etcd does not answer");
+    if (checked) recorded = co_await catalog.LookUpVolume(layout.name);
+    if (!recorded && has_seen_report) continue;
+    result = recorded && recorded->Supersedes(layout) ? std::move(*recorded) : std::move(layout);
+    finished.NotifyAll();
+    co_return;
+  }
+}
+
+Task<std::optional<VolumeLayout>> CatalogGate::FetchLayoutFromVoters(VolumeLayout layout) {
+  while (true) {
+    std::vector<Member> voters = layout.members;
+    std::erase_if(voters, [](const Member& member) { return member.role == MemberRole::kLearner; });
+    std::vector<Result<GetLayoutReply>> replies(voters.size());
+    const IndexedTask fetch_layout = [&](size_t index) {
+      const GetLayoutRequest request{.replica_id = voters[index].replica_id};
+      return AssignResult(store_client_.Call(voters[index].store, request, kVoterTimeout),
+                          replies[index]);
+    };
+    co_await RunConcurrently(store_client_.GetLoop(), voters.size(), voters.size(), fetch_layout);
+    const uint64_t asked_generation = layout.generation;
+    for (const Result<GetLayoutReply>& reply : replies) {
+      if (reply && reply->layout.IsNewerThan(layout) && reply->layout.Validate()) {
+        layout = reply->layout;
+      }
+    }
+    if (layout.generation != asked_generation) continue;
+    const auto confirms_layout = [&layout](const Result<GetLayoutReply>& reply) {
+      return reply && reply->layout.generation <= layout.generation;
+    };
+    if (!std::ranges::all_of(replies, confirms_layout)) co_return std::nullopt;
+    co_return layout;
+  }
+}
+
+Task<Result<CatalogGate::LossReports>> CatalogGate::WaitForCheck() {
+  Future<Result<LossReports>> check;
+  check_callbacks_.push_back(check.MakeCallback());
+  if (check_task_.GetTaskCount() == 0) check_task_.Spawn(RunChecks());
+  co_return co_await check;
+}
+
 Task<> CatalogGate::RunChecks() {
   while (!check_callbacks_.empty()) {
-    std::vector<Callback<Result<bool>>> callbacks = std::exchange(check_callbacks_, {});
-    const Result<bool> is_confirmed = co_await witness_.CheckCatalog();
-    for (Callback<Result<bool>>& callback : callbacks) callback(is_confirmed);
+    std::vector<Callback<Result<LossReports>>> callbacks = std::exchange(check_callbacks_, {});
+    const Result<LossReports> reports = co_await ReadLossReports();
+    if (reports) last_reports_ = *reports;
+    for (Callback<Result<LossReports>>& callback : callbacks) callback(reports);
   }
+}
+
+Task<Result<CatalogGate::LossReports>> CatalogGate::ReadLossReports() {
+  const Result<bool> is_confirmed = co_await witness_.CheckCatalog();
+  if (!is_confirmed) co_return std::unexpected(is_confirmed.error());
+  LossReports reports{.is_unconfirmed = !*is_confirmed};
+  if (reports.is_unconfirmed) co_return reports;
+  const std::string prefix = keys::kGatewayLossReportPrefix;
+  const Result<RangePage> page = co_await batching_store_.ReadPrefix(prefix);
+  if (!page) co_return std::unexpected(page.error());
+  if (page->entries.empty()) co_return reports;
+  const Result<RecordedCertificates> certificates = co_await ReadCertificates(batching_store_);
+  if (!certificates) co_return std::unexpected(certificates.error());
+  for (const KeyValue& report : page->entries) {
+    std::string name = report.key.substr(prefix.size());
+    std::vector<PeerIdentity> identities = certificates->list.ListUnrevoked(name);
+    if (identities.empty()) identities = certificates->list.ListIssued(name);
+    if (std::ranges::any_of(identities, &PeerIdentity::is_confined)) {
+      reports.confined_gateway_names.push_back(std::move(name));
+    } else {
+      reports.has_trusted_gateway = true;
+    }
+  }
+  co_return reports;
 }
 
 }  // namespace walbd

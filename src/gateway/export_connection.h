@@ -148,6 +148,7 @@ class ExportConnection {
 
   // Takes the reservation. Returns the index to pass to RemoveRequest when the request completes.
   size_t AddRequest(const Request& request);
+  const Request& GetRequest(size_t index) const { return requests_[index]; }
   Request RemoveRequest(size_t index);
 
  private:

@@ -197,12 +197,14 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
       name.volume_name, confined_name_);
 }
 
-Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout) {
-  const VolumeLayout* cached_layout = FindCachedLayout(layout.name);
-  if (gate_ == nullptr ||
-      (cached_layout != nullptr && cached_layout->volume_id == layout.volume_id)) {
+Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bool is_resumed) {
+  const auto has_passed = [&layout](const auto& entry) {
+    return entry.first.second.volume_id == layout.volume_id && entry.second.has_passed_gate;
+  };
+  if (gate_ == nullptr || std::ranges::any_of(FindRoutes(routes_, layout.name), has_passed)) {
     co_return layout;
   }
+  if (is_resumed) co_return co_await gate_->LookUpForResumedAttach(std::move(layout));
   Result<VolumeLayout> confirmed = co_await gate_->LookUpForNewAttach(layout.name);
   if (!confirmed) co_return std::unexpected(ExplainCatalogError(std::move(confirmed.error())));
   if (Status same = CheckVolumeId(*confirmed, layout.volume_id); !same) {
@@ -212,15 +214,15 @@ Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout) {
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
-  if (!request.is_resumed) {
-    Result<VolumeLayout> layout = co_await PassCatalogGate(std::move(request.layout));
-    if (!layout) co_return std::unexpected(std::move(layout.error()));
-    request.layout = std::move(*layout);
-  }
+  Result<VolumeLayout> layout =
+      co_await PassCatalogGate(std::move(request.layout), request.is_resumed);
+  if (!layout) co_return std::unexpected(std::move(layout.error()));
+  request.layout = std::move(*layout);
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
   std::optional<AttachLimiter::Permit> permit;
   if (!routes_.contains(key)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();
-  const Route& route = AddRoute(key, request.layout);
+  Route& route = AddRoute(key, request.layout);
+  route.has_passed_gate = true;
   ExportWorker& worker = *workers_[route.worker_index];
   const uint64_t handle_id = route.last_request_id;
 

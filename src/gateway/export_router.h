@@ -55,8 +55,9 @@ class ExportRouter final : public ExportProvider {
   // `known_layout` is used while the catalog is unreachable.
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name,
                                           std::optional<VolumeLayout> known_layout = std::nullopt);
-  // Waits for a confirmed catalog and returns its layout. Returns `layout` if that has a route.
-  Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout);
+  // Returns the layout that the CatalogGate admits, or `layout` if a route of its volume has passed
+  // the gate. See OpenRequest for `is_resumed`.
+  Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout, bool is_resumed = false);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none
@@ -68,7 +69,7 @@ class ExportRouter final : public ExportProvider {
   // Both call the function of the session's Export, and do nothing if there is none.
   Task<Status> LoadGuest(std::string volume_name, SessionKey session);
   Task<std::optional<GuestState>> SaveGuest(std::string volume_name, SessionKey session);
-  // Makes each new attach pass `gate`, which outlives the router.
+  // Makes each attach pass `gate`, which outlives the router.
   void SetCatalogGate(CatalogGate& gate) { gate_ = &gate; }
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
@@ -86,6 +87,7 @@ class ExportRouter final : public ExportProvider {
     // The route outlasts an export that ends with a lower request id: this request recreates it.
     uint64_t last_request_id = 0;
     bool has_attached = false;
+    bool has_passed_gate = false;  // EndAttachment adds a route without it.
   };
 
   // The name comes first, so that the routes of a volume are adjacent.

@@ -131,7 +131,8 @@ class ThreadedGateway final : public Gateway {
     const std::filesystem::path epoch_path =
         std::filesystem::path(options.state_directory) /
         fmt::format("catalog-epoch-{:016x}-{}", *cluster_id, options.name);
-    router_->SetCatalogGate(catalog_gate_.emplace(store, options.name, LoadCatalogEpoch(epoch_path),
+    router_->SetCatalogGate(catalog_gate_.emplace(store, store_client_.emplace(loop, *cluster_id),
+                                                  options.name, LoadCatalogEpoch(epoch_path),
                                                   std::bind_front(SaveCatalogEpoch, epoch_path)));
 
     nbd_server_.emplace(loop, *registry_);
@@ -323,6 +324,7 @@ class ThreadedGateway final : public Gateway {
   std::unique_ptr<WitnessFile> witness_file_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopScheduler> scheduler_;
+  std::optional<StoreClient> store_client_;
   std::optional<CatalogGate> catalog_gate_;
   std::optional<ExportRouter> router_;
   std::optional<VmRegistry> registry_;

@@ -51,8 +51,8 @@ Task<Result<ExportInfo>> VmRegistry::GetInfo(ExportClient client) {
   const bool is_vm = name && IsVm(client, *name).value_or(false);
   const DiskPointer disk = FindVmDisk(client);
   if (disk) client.export_name = disk->saved->GetName().Format();
-  // The first Attach of such a disk has the token's versions, so it bypasses the catalog gate. The
-  // handshake passes the gate instead, while a migration's source still runs.
+  // The first Attach of such a disk has the token's versions, and may wait at the catalog gate
+  // with its guest stopped. So the handshake passes it too, while a migration's source still runs.
   const bool is_new_incoming_device =
       is_vm && client.is_vhost_user && !disk &&
       monitor_.ReadCommandLine(client.process_id).value_or(CommandLine()).is_incoming;

@@ -16,7 +16,7 @@ class CatalogWitness {
  public:
   struct Options {
     WitnessedHistory history;  // As it was last saved.
-    // Empty for a store. A gateway's report does not stop the attaches of other gateways.
+    // Empty for a store. A gateway reports under its name, because it may be confined.
     std::string gateway_name;
     std::move_only_function<void()> on_history_changed;  // Saves GetHistory.
   };

@@ -157,10 +157,12 @@ struct ListBlocksRequest {
   uint64_t min_commit_seq = 0;
   uint64_t first_block = 0;
   std::optional<uint64_t> changed_after_seq;
+  bool accepts_unaudited_holes = false;  // See replica/hole_auditor.h.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.min_commit_seq, self.first_block, self.changed_after_seq);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(50, self.accepts_unaudited_holes); }
 };
 
 // The most blocks in one request that reads data or hashes.
@@ -189,11 +191,15 @@ struct ReadBlocksRequest {
   // The replica must also follow a writer, and have committed its `last_resent_seq`.
   bool is_for_client = false;
   ReadPriority priority = ReadPriority::kForeground;  // Others need kFeatureFormatVersion.
+  bool accepts_unaudited_holes = false;  // See replica/hole_auditor.h.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.min_commit_seq, self.ranges, self.is_for_client);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(75, self.priority); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(75, self.priority);
+    visit(50, self.accepts_unaudited_holes);
+  }
 };
 
 struct HashBlocksReply {

@@ -32,24 +32,11 @@ constexpr uint64_t kMinHoleRunBlocks = 256;
 constexpr uint64_t kMaxDiscardBlocks = 65536;
 constexpr size_t kMaxDiscardRanges = 128;  // It is charged as that many blocks.
 
-std::optional<uint64_t> FindNextBlock(const Roaring& blocks, uint64_t first_block) {
-  if (blocks.isEmpty() || first_block > blocks.maximum()) return std::nullopt;
-  auto position = blocks.begin();
-  position.equalorlarger(static_cast<uint32_t>(first_block));
-  return *position;
-}
-
 void AddBlocksBelow(Roaring& blocks, const BlockList& list, uint64_t end_block) {
   for (const BlockRange& range : list.ranges) {
     if (range.first >= end_block) break;
     blocks.addRange(range.first, std::min(range.GetEnd(), end_block));
   }
-}
-
-Roaring MakeBlockSet(const BlockList& list) {
-  Roaring blocks;
-  for (const BlockRange& range : list.ranges) AddRange(blocks, range);
-  return blocks;
 }
 
 HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_seq, uint64_t block,
@@ -391,7 +378,15 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   }
   bool is_deferred = comparison.can_defer;
   for (const uint64_t block : ExpandRanges(ranges)) {
-    if (!comparison.outdated_blocks.contains(block)) is_deferred = false;
+    const bool is_outdated = comparison.outdated_blocks.contains(block);
+    if (!is_outdated) is_deferred = false;
+    if (status && !is_outdated && comparison.intact_blocks.contains(block) &&
+        core_.context.GetStore().GetFormatVersion() < kFeatureFormatVersion) {
+      status = MakeError(ErrorCode::kUnavailable,
+                         "no peer has supplied block {}, and its only intact copy can be kept as "
+                         "doubtful only from format version {} on",
+                         block, kFeatureFormatVersion);
+    }
     if (status && comparison.unreadable_blocks.contains(block)) {
       status = MakeError(ErrorCode::kUnavailable,
                          "no peer has supplied block {}, which is unreadable in this store", block);
@@ -414,7 +409,6 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
 
 Task<Result<std::vector<BlockRange>>> BlockCopy::KeepDoubtfulBlocks(
     std::vector<BlockRange> ranges, const CopyComparison& comparison) {
-  if (core_.context.GetStore().GetFormatVersion() < kFeatureFormatVersion) co_return ranges;
   std::vector<BlockRange> kept_ranges;
   std::vector<BlockRange> marked_ranges;
   std::vector<BlockRange> lost_ranges;
@@ -434,6 +428,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepDoubtfulBlocks(
   core_.loop.CountEvent("replica.resync_block_doubtful");
   // The DamageRecord is durable before the marks are.
   for (const uint64_t block : ExpandRanges(kept_ranges)) repairer_.AddBlock(block);
+  core_.metadata.has_doubtful_marks = true;
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();
   Future<> written;

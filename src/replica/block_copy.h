@@ -59,7 +59,7 @@ class BlockCopy {
     // A block is already deferred, or a peer has a read error for it or can read it again.
     bool may_have_intact_peer_copy = false;
     std::set<uint64_t> outdated_blocks;
-    std::set<uint64_t> unreadable_blocks;  // A peer may prove them current once they are readable.
+    std::set<uint64_t> unreadable_blocks;  // They may be intact once they are readable.
     std::set<uint64_t> intact_blocks;
     std::set<uint64_t> doubtful_blocks;  // An earlier resync or attempt has kept them.
   };

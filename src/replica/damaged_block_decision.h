@@ -27,7 +27,7 @@ struct PeerBlockReport {
 enum class DamagedBlockDecision : uint8_t {
   kKeep,        // The own copy is the block's committed version.
   kOutdated,    // Nothing is lost by replacing the own copy.
-  kUnreadable,  // The peer may prove the own copy current once that is readable.
+  kUnreadable,  // The own copy may be the last intact one once it is readable.
   kUndecided,
 };
 
@@ -42,8 +42,7 @@ constexpr DamagedBlockDecision DecideDamagedBlock(OwnCopyState own_copy, PeerBlo
     return peer.is_different ? kOutdated : kUndecided;
   }
   if (own_copy == OwnCopyState::kDeferred) return kOutdated;
-  const bool is_provable = has_peer_checksum || peer.may_be_intact;
-  return own_copy == OwnCopyState::kUnreadable && is_provable ? kUnreadable : kUndecided;
+  return own_copy == OwnCopyState::kUnreadable ? kUnreadable : kUndecided;
 }
 
 }  // namespace walbd

@@ -70,21 +70,28 @@ Task<Status> DoubtfulBlockService::ConfirmNoVoterHasBlock(uint64_t block) {
 }
 
 Task<> DoubtfulBlockService::AcceptBlock(AcceptDoubtfulBlockRequest request, ReplyAddress client) {
-  if (!core_.CanServeData()) {
+  if (!core_.CanServeData() || accepting_block_) {
     co_return client.SendError(
         {ErrorCode::kUnavailable,
-         fmt::format("replica {:016x} is resyncing or suspect", request.replica_id)});
+         fmt::format("replica {:016x} is resyncing, is suspect, or is accepting another block",
+                     request.replica_id)});
   }
+  accepting_block_ = request.block;
+  Status accepted = co_await WriteAcceptedBlock(request);
+  accepting_block_.reset();
+  accepted ? client.Send(DoneReply()) : client.SendError(std::move(accepted.error()));
+}
+
+Task<Status> DoubtfulBlockService::WriteAcceptedBlock(AcceptDoubtfulBlockRequest request) {
   // The copier drops the block if a client overwrites it from now on.
   const std::unique_ptr<ReplicaLog::Copier> copier = core_.log.CreateCopier();
   const Status confirmed = co_await ConfirmNoVoterHasBlock(request.block);
-  if (!confirmed) co_return client.SendError(confirmed.error());
+  if (!confirmed) co_return confirmed;
   BlockData data;
   data.payload = co_await ReadContent(request.block);
   if (data.payload.empty() || ComputeHash128(data.payload.span()) != request.content_hash) {
-    co_return client.SendError(
-        {ErrorCode::kConflict, fmt::format("replica {:016x} no longer has that copy of block {}",
-                                           request.replica_id, request.block)});
+    co_return MakeError(ErrorCode::kConflict, "replica {:016x} no longer has that copy of block {}",
+                        request.replica_id, request.block);
   }
   data.checksums.push_back(ComputeBlockChecksum(data.payload.data()));
   std::vector<BlockRange> ranges;
@@ -95,7 +102,7 @@ Task<> DoubtfulBlockService::AcceptBlock(AcceptDoubtfulBlockRequest request, Rep
   blocks_.erase(request.block);
   spdlog::warn("volume {}: an operator accepted the doubtful copy of block {} in replica {:016x}",
                core_.metadata.layout.name, request.block, request.replica_id);
-  client.Send(DoneReply());
+  co_return Status();
 }
 
 }  // namespace walbd

@@ -24,6 +24,11 @@ Buffer ConcatenatePayloads(const std::vector<LogEntry>& entries) {
   return payload;
 }
 
+std::unexpected<Error> MakeUnauditedError(uint64_t replica_id) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "replica {:016x} has yet to compare its holes with its peers'", replica_id);
+}
+
 }  // namespace
 
 std::optional<LogPosition> PeerService::FindDamagedEntry() const {
@@ -35,6 +40,22 @@ Status PeerService::CheckCanServeData() const {
   if (core_.CanServeData()) return {};
   return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.GetReplicaId(),
                    core_.log.IsSuspect() ? "suspect" : "resyncing");
+}
+
+Status PeerService::CheckBlocksAreDecided(const ReadBlocksRequest& request) {
+  HoleAuditor& auditor = repairer_.GetHoleAuditor();
+  for (const BlockRange& range : request.ranges) {
+    if (repairer_.GetDoubtfulBlockService().IsAccepting(range)) {
+      return MakeError(ErrorCode::kUnavailable, "replica {:016x} is accepting a doubtful block",
+                       core_.GetReplicaId());
+    }
+    const bool is_admitted =
+        request.is_for_client
+            ? auditor.AdmitClientRead(range.first, range.GetEnd())
+            : request.accepts_unaudited_holes || auditor.AdmitPeerRead(range.first, range.GetEnd());
+    if (!is_admitted) return MakeUnauditedError(core_.GetReplicaId());
+  }
+  return {};
 }
 
 Task<Status> PeerService::CheckDeviceIsReadable() {
@@ -70,7 +91,13 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
     reply.is_incremental = changed.has_value();
     if (changed) reply.blocks = std::move(*changed);
   }
-  if (!reply.is_incremental) reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
+  if (!reply.is_incremental) {
+    if (!request.accepts_unaudited_holes &&
+        !repairer_.GetHoleAuditor().AdmitPeerRead(request.first_block, core_.GetBlockCount())) {
+      co_return MakeUnauditedError(core_.GetReplicaId());
+    }
+    reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
+  }
   status = CheckCanServeData();  // A resync may have started to discard blocks.
   if (!status) co_return std::unexpected(std::move(status.error()));
   co_return reply;
@@ -85,7 +112,8 @@ Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the ranges are empty, out of range or above {} blocks", kMaxReadBlocks);
   }
-  const Status status = co_await WaitForCommit(request.min_commit_seq);
+  Status status = co_await WaitForCommit(request.min_commit_seq);
+  if (status) status = CheckBlocksAreDecided(request);
   if (!status) co_return std::unexpected(status.error());
   if (request.is_for_client) co_return co_await ReadBlocksForClient(request);
   co_return co_await ReadBlocks(request);
@@ -143,7 +171,9 @@ Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
   reply.has_read_error = core_.context.GetStore().GetReadErrorCount() != read_error_count;
   const StoredHashMatch match = core_.log.CompareStoredHash(first_block, candidate);
   if (match == StoredHashMatch::kEqual) reply.hashes.front() = ComputeHash128(candidate);
-  reply.is_candidate_different = match == StoredHashMatch::kDifferent;
+  // The mark of a doubtful copy that is itself damaged looks like the hash of other content.
+  reply.is_candidate_different =
+      match == StoredHashMatch::kDifferent && !core_.metadata.has_doubtful_marks;
   if (match == StoredHashMatch::kDeferred) {
     reply.unchanged_after_seq = core_.metadata.deferral_position.seq;
   }

@@ -24,6 +24,11 @@ class PeerService {
       client.SendError({ErrorCode::kUnavailable, "the replica has too many requests"});
       return;
     }
+    // `volume verify` and a forced recovery examine a replica as it is.
+    if constexpr (requires { request.accepts_unaudited_holes; }) {
+      const Role role = client.link->peer.role;
+      request.accepts_unaudited_holes |= role == Role::kAdmin || role == Role::kController;
+    }
     if constexpr (std::derived_from<Request, ReadBlocksRequest>) {
       if (request.priority != ReadPriority::kForeground && !client.link->peer.is_confined) {
         return tasks_.Spawn(SendAnswerWithinBudget(std::move(request), client));
@@ -65,6 +70,8 @@ class PeerService {
   Task<Result<ReadBlocksReply>> ReadBlocksForClient(const ReadBlocksRequest& request);
   Task<Status> WaitForCommit(uint64_t seq);
   Status CheckCanServeData() const;
+  // Fails while a block of `request` awaits the audit of holes, or an operator is accepting it.
+  Status CheckBlocksAreDecided(const ReadBlocksRequest& request);
   Task<Status> CheckDeviceIsReadable();
 
   ReplicaCore& core_;

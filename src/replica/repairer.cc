@@ -80,6 +80,7 @@ void Repairer::RebuildRecord() {
     if (damaged_blocks_.empty()) StartRestore();
     return;
   }
+  if (damaged_blocks_.empty()) core_.metadata.has_doubtful_marks = false;
   record_ = {};
   for (const uint64_t block : damaged_blocks_) record_.AddBlock(block);
   StoreRecord();
@@ -123,6 +124,7 @@ void Repairer::AddBlock(uint64_t block) {
 
 void Repairer::AddDamagedBlocks(std::span<const BlockRange> ranges, const BlockData& data) {
   if (data.damaged_indexes.empty()) return;
+  if (!data.doubtful_blocks.empty()) core_.metadata.has_doubtful_marks = true;
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   for (const uint32_t index : data.damaged_indexes) {
     AddBlock(blocks[index]);
@@ -132,6 +134,7 @@ void Repairer::AddDamagedBlocks(std::span<const BlockRange> ranges, const BlockD
 }
 
 void Repairer::Resume() {
+  hole_auditor_.Resume();
   if (!core_.IsResyncing() && tasks_.GetTaskCount() == 0) tasks_.Spawn(RepairAll());
 }
 
@@ -166,6 +169,17 @@ Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source, ranges, core_.log.GetCommitSeq());
   if (!reply) co_return;
+  // A peer's hole may be a lost write (replica/hole_auditor.h), so it replaces no doubtful copy.
+  const std::vector<uint64_t> requested_blocks = ExpandRanges(ranges);
+  std::vector<uint32_t> unusable_indexes;
+  for (uint32_t index = 0; index < requested_blocks.size(); ++index) {
+    if (std::ranges::binary_search(reply->data.damaged_indexes, index) ||
+        (reply->data.checksums[index] == kHoleChecksum &&
+         doubtful_blocks_.Contains(requested_blocks[index]))) {
+      unusable_indexes.push_back(index);
+    }
+  }
+  reply->data.damaged_indexes = std::move(unusable_indexes);
   PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
   if (blocks.intact_ranges.empty()) co_return;
   Future<> written;

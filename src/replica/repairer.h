@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "base/task.h"
 #include "replica/doubtful_block_service.h"
+#include "replica/hole_auditor.h"
 #include "replica/replica_core.h"
 
 namespace walbd {
@@ -27,16 +29,19 @@ class Repairer {
   void Suspend() {
     tasks_.CancelAll();
     doubtful_blocks_.CancelRequests();
+    hole_auditor_.Suspend();
   }
   void Resume();
 
   // At least 1 until the set is restored, so that the replica does not count as intact meanwhile.
   uint64_t CountDamagedBlocks() const {
-    return std::max<uint64_t>(damaged_blocks_.size(), is_restoring_ ? 1 : 0);
+    return std::max<uint64_t>(damaged_blocks_.size(), is_restoring_ ? 1 : 0) +
+           hole_auditor_.CountDisputedBlocks();
   }
   uint64_t CountDeferredBlocks() const { return deferred_blocks_.size(); }
   uint64_t CountDoubtfulBlocks() const { return doubtful_blocks_.CountBlocks(); }
   DoubtfulBlockService& GetDoubtfulBlockService() { return doubtful_blocks_; }
+  HoleAuditor& GetHoleAuditor() { return hole_auditor_; }
   uint64_t GetRepairedBlockCount() const { return repaired_block_count_; }
 
  private:
@@ -60,6 +65,7 @@ class Repairer {
   absl::btree_set<uint64_t> damaged_blocks_;
   absl::btree_set<uint64_t> deferred_blocks_;    // A subset of `damaged_blocks_`.
   DoubtfulBlockService doubtful_blocks_{core_};  // Likewise.
+  HoleAuditor hole_auditor_{core_, std::bind_front(&Repairer::AddDamagedBlocks, this)};
   uint64_t repaired_block_count_ = 0;
   DamageRecord record_;
   bool is_restoring_ = false;

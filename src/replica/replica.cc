@@ -229,7 +229,7 @@ void Replica::OnWriterDisconnected() {
 bool Replica::IsMovable() const {
   return follower_ && follower_->IsCurrent() && core_.CanServeData() && !core_.is_resetting &&
          !core_.metadata.resync && repairer_.CountDamagedBlocks() == 0 &&
-         unconfirmed_grace_ <= Duration::zero() &&
+         core_.metadata.has_audited_holes && unconfirmed_grace_ <= Duration::zero() &&
          durable_generation_ == core_.metadata.layout.generation;
 }
 
@@ -476,7 +476,8 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   }
   follower.Commit(request.commit_seq);
   if (!core_.CanServeData() || log.GetCommitSeq() < request.commit_seq ||
-      reading_block_count_ >= kMaxReadingBlocks || writer.IsCongested()) {
+      reading_block_count_ >= kMaxReadingBlocks || writer.IsCongested() ||
+      !repairer_.GetHoleAuditor().AdmitClientRead(blocks.first, blocks.GetEnd())) {
     writer.Send(DataReply{.read_id = request.read_id});
     return;
   }

@@ -74,6 +74,10 @@ struct ReplicaMetadata {
   // Covers every block that is known to be damaged or deferred. It is absent until the replica's
   // first damage or search for deferred blocks at kFeatureFormatVersion.
   std::optional<DamageRecord> damage;
+  // A block that `damage` covers may have a doubtful mark in place of its checksum.
+  bool has_doubtful_marks = false;
+  // It was created at kFeatureFormatVersion, or HoleAuditor has finished.
+  bool has_audited_holes = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -88,6 +92,8 @@ struct ReplicaMetadata {
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);
     visit(120, self.damage);
+    visit(50, self.has_doubtful_marks);
+    visit(51, self.has_audited_holes);
   }
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "protocol/authorization.h"
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/access_control.h"
 #include "replica/witness_service.h"
@@ -254,6 +255,7 @@ void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& clien
   }
   ReplicaMetadata metadata{.layout = request.layout};
   if (request.needs_resync) metadata.resync.emplace();
+  metadata.has_audited_holes = context_.GetStore().GetFormatVersion() >= kFeatureFormatVersion;
   const Result<ReplicaLog*> log = context_.GetStore().CreateReplica(
       request.replica_id, metadata.layout.GetBlockCount(), Encode(metadata));
   if (!log && log.error().code == ErrorCode::kNoSpace && request.needs_resync &&

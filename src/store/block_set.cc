@@ -10,6 +10,19 @@ void AddRange(Roaring& blocks, BlockRange range) {
   }
 }
 
+Roaring MakeBlockSet(const BlockList& list) {
+  Roaring blocks;
+  for (const BlockRange& range : list.ranges) AddRange(blocks, range);
+  return blocks;
+}
+
+std::optional<uint64_t> FindNextBlock(const Roaring& blocks, uint64_t first_block) {
+  if (blocks.isEmpty() || first_block > blocks.maximum()) return std::nullopt;
+  auto position = blocks.begin();
+  position.equalorlarger(static_cast<uint32_t>(first_block));
+  return *position;
+}
+
 BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
                      size_t max_range_count) {
   constexpr uint64_t kRunProbeBlocks = 4096;

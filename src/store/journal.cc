@@ -20,7 +20,7 @@ size_t GetRecordsOffset() { return sizeof(Envelope) + GetEncodedSize(BatchHeader
 }  // namespace
 
 Journal::Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-                 const StoreHeader& header, std::move_only_function<void()> on_durable)
+                 StoreHeader& header, std::move_only_function<void()> on_durable)
     : loop_(loop),
       device_(device),
       superblock_(superblock),
@@ -56,6 +56,10 @@ Batch& Journal::AddRecoveredBatch(const BatchDescriptor& descriptor, uint32_t ch
 
 Task<> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_damage) {
   boot_count_ = boot_count;
+  // A store that loses its very first batch has no replica, so it casts no vote.
+  if (state.is_next_sector_stamped || state.position == 0) head_stamp_ = HeadStamp::kKnown;
+  // After damage, the flusher may be waiting for the boot record.
+  may_fill_unstamped_ring_ = !superblock_.shard || has_damage;
   const RingRegion ring = superblock_.GetJournal();
   needs_stamping_ = has_damage || !state.is_next_sector_stamped;
   if (state.position == 0 && !has_damage && header_.GetFormatVersion() >= kFeatureFormatVersion) {
@@ -236,6 +240,11 @@ void Journal::Submit() {
   while (submitted_count_ < batches_.size() &&
          submitted_count_ - durable_count_ < kMaxBatchesInFlight &&
          CanSubmit(batches_[submitted_count_])) {
+    if (head_stamp_ != HeadStamp::kKnown && !superblock_.shard &&
+        batches_[submitted_count_].IsStamped()) {
+      RecordStampedHead();
+      break;
+    }
     SubmitBatch(batches_[submitted_count_++]);
   }
   stamper_.StampAhead(GetHead(), GetFreeEndPosition());
@@ -245,9 +254,18 @@ void Journal::Submit() {
 // Only a batch that fills the journal does not wait for that.
 bool Journal::CanSubmit(const Batch& batch) const {
   const uint64_t free_end_position = GetFreeEndPosition();
+  const bool fills_ring = may_fill_unstamped_ring_ && batch.end_position == free_end_position;
   return batch.end_position <= free_end_position &&
          (!batch.IsStamped() ||
-          stamper_.IsStamped(std::min(batch.end_position + kMinSectorSize, free_end_position)));
+          stamper_.IsStamped(batch.end_position + (fills_ring ? 0 : kMinSectorSize)));
+}
+
+void Journal::RecordStampedHead() {
+  if (std::exchange(head_stamp_, HeadStamp::kRecording) == HeadStamp::kRecording) return;
+  header_.SetProperty(StoreProperty::kStampedPosition, Encode(submitted_position_), [this] {
+    head_stamp_ = HeadStamp::kKnown;
+    submit_timer_.Defer();
+  });
 }
 
 void Journal::SubmitBatch(Batch& batch) {
@@ -259,6 +277,8 @@ void Journal::SubmitBatch(Batch& batch) {
                            .checkpoint_position = checkpoint_position_,
                            .payload_size = batch.payload_size};
   batch.IsStamped() ? WriteStampedBatch(batch, header) : WriteUnstampedBatch(batch, header);
+  if (!batch.is_next_sector_stamped) head_stamp_ = HeadStamp::kUnknown;
+  may_fill_unstamped_ring_ = !superblock_.shard;
   previous_checksum_ = batch.checksum;
   submitted_position_ = batch.end_position;
   batch.submit_time = loop_.GetTime();

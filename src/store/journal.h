@@ -64,8 +64,8 @@ struct Batch {
 class Journal {
  public:
   // `on_durable` runs after the durable position has advanced.
-  Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-          const StoreHeader& header, std::move_only_function<void()> on_durable);
+  Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock, StoreHeader& header,
+          std::move_only_function<void()> on_durable);
 
   // Recovery passes the checkpoint's state, then each batch that it reads.
   void StartRecovery(const JournalState& state);
@@ -124,6 +124,8 @@ class Journal {
     return RoundDown(tail_, kBlockSize) + superblock_.journal_size;
   }
   bool CanSubmit(const Batch& batch) const;
+  // No descriptor tells recovery that the sector at the head has a stamp, so a property has to.
+  void RecordStampedHead();
   void SubmitBatch(Batch& batch);
   void WriteStampedBatch(Batch& batch, const BatchHeader& header);
   void WriteUnstampedBatch(Batch& batch, BatchHeader header);
@@ -134,11 +136,17 @@ class Journal {
   EventLoop& loop_;
   StoreDevice& device_;
   const Superblock& superblock_;
-  const StoreHeader& header_;
+  StoreHeader& header_;
   std::move_only_function<void()> on_durable_;
   const SectorStamps stamps_;
   RingStamper stamper_;
   bool needs_stamping_ = false;  // The first stamped batch has to start `stamper_`.
+  // Whether recovery will know that the sector at `submitted_position_` has a stamp.
+  enum class HeadStamp : uint8_t { kUnknown, kRecording, kKnown };
+  HeadStamp head_stamp_ = HeadStamp::kUnknown;
+  // A shard cannot call RecordStampedHead, so each of its batches waits for the next sector's
+  // stamp.
+  bool may_fill_unstamped_ring_ = true;
   // What precedes the head in its physical sector, if the store has moved to a device with larger
   // sectors since a crash. The boot record's batch has to repeat those bytes.
   Buffer sector_prefix_;

@@ -112,7 +112,7 @@ Task<std::optional<ScannedBatch>> JournalScanner::ReadBatch(uint64_t position) {
 
 // Batches are acknowledged in order, so one unwritten sector of the first incomplete batch shows
 // that neither it nor a later batch was acknowledged.
-StampEvidence JournalScanner::ExamineStamps(const JournalState& state) {
+StampEvidence JournalScanner::ExamineStamps(const JournalState& state, ByteSpan stamped_position) {
   const auto get_age = [this](uint64_t position, uint64_t boot_count) {
     return stamps_.GetStampAge(reader_.GetBytes(position, kMinSectorSize).data(), position,
                                boot_count);
@@ -130,7 +130,10 @@ StampEvidence JournalScanner::ExamineStamps(const JournalState& state) {
   }
   const StampAge age = get_age(state.position, state.boot_count);
   if (age == StampAge::kEqual || age == StampAge::kNewer) return StampEvidence::kDamaged;
-  if (!state.is_next_sector_stamped) return StampEvidence::kNone;
+  if (!state.is_next_sector_stamped &&
+      !std::ranges::equal(stamped_position, Encode(state.position))) {
+    return StampEvidence::kNone;
+  }
   return age == StampAge::kOlder ? StampEvidence::kUnwritten : StampEvidence::kDamaged;
 }
 

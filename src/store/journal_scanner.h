@@ -53,7 +53,8 @@ class JournalScanner {
   // decrease between calls.
   Task<std::optional<ScannedBatch>> ReadBatch(uint64_t position);
   // Examines the position of `state`, which is that of the last ReadBatch.
-  StampEvidence ExamineStamps(const JournalState& state);
+  // `stamped_position` is the value of StoreProperty::kStampedPosition.
+  StampEvidence ExamineStamps(const JournalState& state, ByteSpan stamped_position);
   // Returns the positions and the correct bytes of the physical sectors of the stamped `batch`,
   // from the last ReadBatch, that differ from its payloads in memory.
   std::vector<std::pair<uint64_t, Buffer>> ListCorrectedSectors(const ScannedBatch& batch,

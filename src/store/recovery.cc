@@ -191,7 +191,12 @@ Task<bool> Recovery::SalvageBatch(JournalScanner& scanner, std::optional<Scanned
   const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
   // An intact batch that is not linked is from before an earlier crash.
   const bool may_be_torn = !is_durable && (is_linked || !scanned);
-  const StampEvidence evidence = may_be_torn ? scanner.ExamineStamps(state) : StampEvidence::kNone;
+  const StampEvidence evidence =
+      may_be_torn ? scanner.ExamineStamps(
+                        state, core_.superblock.shard
+                                   ? ByteSpan()
+                                   : core_.header.GetProperty(StoreProperty::kStampedPosition))
+                  : StampEvidence::kNone;
   const bool may_be_complete = may_be_torn && evidence != StampEvidence::kUnwritten;
   bool is_corrected = false;
   if (may_be_complete && is_linked) is_corrected = co_await CorrectBatch(scanner, *scanned);

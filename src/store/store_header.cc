@@ -17,7 +17,8 @@ constexpr uint64_t kMaxPropertiesSize = kHeaderRegionSize - kPropertiesOffsets[1
 static_assert(kPropertiesOffsets[0] + kMaxPropertiesSize <= kRootOffsets[1]);
 static_assert(GetMaxPropertySize(StoreProperty::kHolder) + kMaxRevocationsAndWitnessSize +
                   GetMaxPropertySize(StoreProperty::kScrubPosition) +
-                  GetMaxPropertySize(StoreProperty::kJournalDamage) + kBlockSize <=
+                  GetMaxPropertySize(StoreProperty::kJournalDamage) +
+                  GetMaxPropertySize(StoreProperty::kStampedPosition) + kBlockSize <=
               kMaxPropertiesSize);
 
 // Returns nothing if the copy is torn, damaged, or left from an earlier format.

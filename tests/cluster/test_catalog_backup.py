@@ -2,12 +2,13 @@
 
 import json
 import shutil
-import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
 
-from harness.attachments import on_vhost_user
+from harness.access import issue_confined_gateways
+from harness.attachments import on_nbd, on_vhost_user
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.etcd import read_persistent_keys
 from harness.scripted_vm import get_start_error
@@ -39,8 +40,8 @@ def write_block(volume, character):
     volume.wait_until_healthy()
 
 
-def read_character(volume):
-    with connect(volume.get_uri()) as handle:
+def read_character(volume, gateway="gateway0"):
+    with connect(volume.get_uri(gateway)) as handle:
         return handle.pread(BLOCK_SIZE, 0)[:1]
 
 
@@ -181,22 +182,24 @@ def test_saved_vm_is_restored_only_once_the_catalog_is_confirmed(cluster, hosts,
     assert hosts.restore_vm(state, "gateway1").read(0) == "a"
 
 
-@pytest.mark.cluster_options(nodes=5)
+@pytest.mark.cluster_options(nodes=5, gateways=2)
 def test_gateway_alone_notices_a_restore(cluster, create_volume, directory):
     volume = create_volume(size=MIB)
     write_block(volume, b"a")
     discarded_nodes = list_member_nodes(volume)[1:]
     witnesses = [f"node{index}" for index in range(5) if f"node{index}" not in discarded_nodes]
-    cluster.stop(*discarded_nodes)
+    cluster.stop("gateway1", *discarded_nodes)
     back_up_etcd(cluster, directory / "backup")
     cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
     write_block(volume, b"b")
     cluster.kill("gateway0", *witnesses)
     restore_etcd(cluster, directory / "backup")
-    cluster.start("gateway0", *discarded_nodes)
-    with pytest.raises(nbd.Error):
-        read_character(volume)
-    assert not get_catalog(cluster)["confirmed"]
+    cluster.start("gateway0", "gateway1", *discarded_nodes)
+    cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], "gateway0 reports the loss")
+    with ThreadPoolExecutor() as executor:
+        for attempt in [executor.submit(read_character, volume, gateway)
+                        for gateway in ("gateway0", "gateway1")]:
+            assert isinstance(attempt.exception(), nbd.Error), attempt.result()
     cluster.start(*witnesses)
     cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
     assert read_character(volume) == b"b"
@@ -236,10 +239,38 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
         raise OutdatedReadError(first_character)
 
 
-@pytest.mark.xfail(raises=OutdatedReadError, strict=False,
-                   reason="journal/bugs/known6a_restore_after_recovery.md")
+@pytest.mark.parametrize("is_granted", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=OutdatedReadError, strict=True,
+    reason="journal/bugs/known6a_restore_after_recovery.md"))])
+def test_report_of_a_confined_gateway_holds_attaches(new_cluster, directory, is_granted):
+    cluster = new_cluster
+    cluster.configure(nodes=5, gateways=2)
+    issue_confined_gateways(cluster)
+    cluster.start(*cluster.list_processes())
+    cluster.run("volume", "create", "disk", "--size", "1M")
+    cluster.run("volume", "attach", "disk", "--to", "gateway1")
+    if is_granted:
+        cluster.run("volume", "handover", "start", "disk", "--to", "gateway0")
+    uri = cluster.run("volume", "uri", "disk", "--gateway", "gateway1").stdout.strip()
+    info = json.loads(cluster.run("volume", "info", "disk", "--json").stdout)
+    discarded_nodes = [replica["node"] for replica in info["replicas"][1:]]
+    witnesses = [f"node{index}" for index in range(5) if f"node{index}" not in discarded_nodes]
+    cluster.stop("gateway1", *discarded_nodes)
+    back_up_etcd(cluster, directory / "backup")
+    [epoch_path] = (cluster.directory / "gateway0").glob("catalog-epoch-*")
+    old_epoch = epoch_path.read_text()
+    cluster.run("volume", "force-recover", "disk", "--client-stopped", "--yes")
+    cluster.wait_until(lambda: epoch_path.read_text() != old_epoch, "gateway0 sees the recovery")
+    cluster.stop(*witnesses)
+    restore_etcd(cluster, directory / "backup")
+    cluster.start("gateway1", *discarded_nodes)
+    cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], "gateway0 reports the loss")
+    with pytest.raises(nbd.Error), connect(uri):
+        raise OutdatedReadError("gateway1 has attached the discarded replicas")
+
+
 @pytest.mark.cluster_options(nodes=5, gateways=2)
-@pytest.mark.parametrize("front_end", ["nbd"])
+@on_nbd
 def test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore(cluster, hosts, directory):
     fenced_vm = hosts.start_owner("gateway1")
     hosts.volume.wait_until_healthy()
@@ -259,12 +290,9 @@ def test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore(cluster, hosts, 
 
     fenced_vm.execute("cont")
     request = fenced_vm.submit_read(0)
-    # A correct refusal may leave the request waiting, so nothing reports its end.
-    deadline = time.monotonic() + 25
-    while time.monotonic() < deadline:
-        if fenced_vm.has_succeeded(request):
-            raise OutdatedReadError(fenced_vm.get_buffer_character(request))
-        time.sleep(0.1)
+    hosts.assert_refused(fenced_vm, request, reason="the catalog is unconfirmed")
+    cluster.start(*witnesses)
+    hosts.assert_refused(fenced_vm, request)
 
 
 @pytest.mark.cluster_options(nodes=6)

@@ -184,3 +184,17 @@ def test_second_vm_behind_a_proxy_is_refused_without_an_attachment(hosts, direct
         first_vm, second_vm = (hosts.start_qemu([], starts_driver=False) for _ in range(2))
         errors = [vm.add_nbd_node("disk", proxy_path, export_name) for vm in (first_vm, second_vm)]
     assert any(errors)
+
+
+@pytest.mark.root
+@on_nbd
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/known9_unidentified_vms.md")
+def test_second_vm_with_a_plain_name_is_refused_although_proc_hides_it(cluster, hosts):
+    path, _ = hosts.get_nbd_export()
+    vms = [hosts.start_qemu([], starts_driver=False) for _ in range(2)]
+    script = "".join(f"mount -t tmpfs none /proc/{vm.pid} && " for vm in vms) + 'exec "$@"'
+    cluster.stop("gateway0")
+    cluster.process_prefixes["gateway0"] = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    cluster.start("gateway0")
+    assert any([vm.add_nbd_node("disk", path, hosts.volume.name) for vm in vms])

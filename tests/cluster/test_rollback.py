@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE
 from harness.disks import copy_store, read_nonzero_blocks
+from harness.upgrade import RELEASE_0_3, Upgrade
 from harness.volume import connect
 
 SECTOR_SIZE = 512
@@ -164,4 +165,27 @@ def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(
                 store.seek(offset + SECTOR_SIZE)
             else:
                 store.write(bytes(SECTOR_SIZE))
+    check_read_while_node1_is_away(cluster, volume)
+
+
+@pytest.mark.skipif(not RELEASE_0_3.executable.exists(), reason="needs scripts/build-releases.sh")
+@pytest.mark.xfail(raises=StaleReadError, reason="journal/bugs/known4_damaged_last_batch.md")
+def test_r9_two_erased_blocks_in_a_last_batch_of_version_3_do_not_lose_a_write(new_cluster,
+                                                                               create_volume):
+    cluster = new_cluster
+    path = cluster.directory / "node0" / "store0.img"
+    image_path = path.with_suffix(".old")
+    with Upgrade(cluster).use_old_release():
+        cluster.configure()
+        cluster.start_all()
+        volume = create_volume()
+        write_to_two_replicas_and_crash(cluster, volume, image_path, keeps_gateway_file=True)
+    blocks = dict(read_nonzero_blocks(path))
+    old_offset, new_offset = (min(offset for offset, block in blocks.items() if block == content)
+                              for content in (OLD_CONTENT, NEW_CONTENT))
+    copy_store(image_path, path)
+    with path.open("r+b") as store:
+        store.seek(old_offset)
+        store.write(b"".join(blocks[offset] for offset in range(old_offset, new_offset, BLOCK_SIZE)))
+        store.write(b"!" * 2 * BLOCK_SIZE)  # The payload and the parity.
     check_read_while_node1_is_away(cluster, volume)

@@ -106,6 +106,13 @@ def test_known_issue(script_results, name):
     assert result.returncode == 0, f"{name} exited with {result.returncode} before its verdict"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_checksum_page_that_one_disk_missed_before_format_version_3_is_repaired(request):
+    result = run_script("store/lost_page_write_before_switch", request.config.option.walbd,
+                        "--control")
+    assert result.returncode == 0, result.stdout
+
+
 def read_open_bugs():
     """Returns the text of each journal file whose bug is not fixed, by file name."""
     texts = {path.name: path.read_text() for path in REPOSITORY_ROOT.glob("journal/bugs/*.md")}

@@ -116,7 +116,7 @@ Result<SavedConnection> Connection::Save() {
   SavedConnection saved{
       .export_name = export_name_,
       .front_end_state = Encode(SavedNbdState{features_, std::move(detached->unconsumed_bytes),
-                                           std::move(detached->unsent_bytes)})};
+                                              std::move(detached->unsent_bytes)})};
   saved.descriptors.push_back(std::move(detached->socket));
   return saved;
 }
@@ -285,15 +285,16 @@ void Connection::HandleRequest(const Header& header, Buffer payload) {
                        [this, index = TrackRequest(header, RequestKind::kRead, header.size)](
                            Result<BufferList> data) { OnReadDone(index, std::move(data)); });
       break;
-    case Command::kWrite:
+    case Command::kWrite: {
+      const size_t index = TrackWrite(header, RequestKind::kWrite, payload);
       GetVolume().Write(header.offset, std::move(payload),
-                        [this, index = TrackRequest(header, RequestKind::kWrite, header.size)](
-                            const Status& status) { OnWriteDone(index, status); });
+                        [this, index](const Status& status) { OnWriteDone(index, status); });
       break;
+    }
     case Command::kTrim:
     case Command::kWriteZeroes:
       GetVolume().WriteZeroes(header.offset, header.size,
-                              [this, index = TrackRequest(header, RequestKind::kZeroing, 0)](
+                              [this, index = TrackWrite(header, RequestKind::kZeroing, Buffer())](
                                   const Status& status) { OnWriteDone(index, status); });
       break;
     case Command::kBlockStatus: {
@@ -356,6 +357,14 @@ size_t Connection::TrackRequest(const Header& header, RequestKind kind, uint32_t
                      .memory_bytes = memory_bytes});
 }
 
+size_t Connection::TrackWrite(const Header& header, RequestKind kind, const Buffer& payload) {
+  const size_t index = TrackRequest(header, kind, payload.size());
+  if (MultiEntryWrites::IsMultiEntry(header.offset, header.size)) {
+    multi_entry_writes_.Add(index, header.offset, header.size, payload);
+  }
+  return index;
+}
+
 std::optional<Connection::Request> Connection::FinishRequest(size_t index) {
   const Request request = RemoveRequest(index);
   if (IsClosed()) return std::nullopt;
@@ -364,6 +373,16 @@ std::optional<Connection::Request> Connection::FinishRequest(size_t index) {
 }
 
 void Connection::OnReadDone(size_t index, Result<BufferList> data) {
+  if (!data || multi_entry_writes_.IsEmpty()) return ReplyToRead(index, std::move(data));
+  std::vector<size_t> write_indexes =
+      multi_entry_writes_.ListVisibleWrites(GetRequest(index).offset, *data);
+  if (write_indexes.empty()) return ReplyToRead(index, std::move(data));
+  GetLoop().CountEvent("nbd.read_reply_deferred");
+  std::ranges::for_each(*data, &Buffer::Compact);
+  deferred_reads_.push_back({index, std::move(*data), std::move(write_indexes)});
+}
+
+void Connection::ReplyToRead(size_t index, Result<BufferList> data) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
   const bool is_first_part = !split_request_ || request->offset == split_request_->header.offset;
@@ -386,6 +405,17 @@ void Connection::OnReadDone(size_t index, Result<BufferList> data) {
 }
 
 void Connection::OnWriteDone(size_t index, const Status& status) {
+  if (multi_entry_writes_.IsEmpty()) return ReplyToWrite(index, status);
+  multi_entry_writes_.Remove(index);
+  ReplyToWrite(index, status);
+  for (DeferredRead& read : std::exchange(deferred_reads_, {})) {
+    std::erase(read.write_indexes, index);
+    read.write_indexes.empty() ? ReplyToRead(read.index, std::move(read.data))
+                               : deferred_reads_.push_back(std::move(read));
+  }
+}
+
+void Connection::ReplyToWrite(size_t index, const Status& status) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
   if (is_probe_needed_) GetOwner().OnConnectionStateChanged();  // See IsDraining.

@@ -9,6 +9,7 @@
 
 #include "base/backoff.h"
 #include "gateway/export_connection.h"
+#include "gateway/nbd/multi_entry_writes.h"
 #include "gateway/nbd/protocol.h"
 
 namespace walbd::nbd {
@@ -58,6 +59,13 @@ class Connection final : public ExportConnection, private StreamHandler {
     }
   };
 
+  // A read whose reply follows those of the writes that it shows. See MultiEntryWrites.
+  struct DeferredRead {
+    size_t index = 0;
+    BufferList data;
+    std::vector<size_t> write_indexes;
+  };
+
   enum class State : uint8_t {
     kReceiving,
     kThrottled,          // Paused until IsAtLimit and IsHeldBySuspension are false.
@@ -89,10 +97,13 @@ class Connection final : public ExportConnection, private StreamHandler {
   void HandleRequest(const Header& header, Buffer payload);
   std::optional<Rejection> Validate(const Header& header) const;
   size_t TrackRequest(const Header& header, RequestKind kind, uint32_t memory_bytes);
+  size_t TrackWrite(const Header& header, RequestKind kind, const Buffer& payload);
   // Removes the request. Returns nothing if the connection is closed.
   std::optional<Request> FinishRequest(size_t index);
   void OnReadDone(size_t index, Result<BufferList> data);
+  void ReplyToRead(size_t index, Result<BufferList> data);
   void OnWriteDone(size_t index, const Status& status);
+  void ReplyToWrite(size_t index, const Status& status);
   // The reply to a split request waits for its last part.
   void FailRequest(uint64_t cookie, Rejection rejection);
   void OnAllocationDone(size_t index, size_t max_extent_count,
@@ -123,6 +134,8 @@ class Connection final : public ExportConnection, private StreamHandler {
   // Of the next request's payload. It has a reservation, which stays while the payload arrives.
   std::optional<uint32_t> admitted_size_;
   std::optional<SplitRequest> split_request_;
+  MultiEntryWrites multi_entry_writes_;
+  std::vector<DeferredRead> deferred_reads_;
   std::optional<TimePoint> size_wait_time_;  // Since when MustWaitForSize has held.
   uint64_t charged_bytes_at_pause_ = 0;
   Backoff probe_poll_delay_{1ms, 256ms};

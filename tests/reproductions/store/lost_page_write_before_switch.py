@@ -1,13 +1,13 @@
-"""Before format version 3, a checksum page that has missed a write turns written blocks into holes.
+"""Before format version 3, two disks miss the same write of a checksum page.
 
 Steps: release 0.3 runs a cluster at format version 2, without a controller to switch it.
 Block 0 is written, and then blocks 1 to 255, each time followed by a compaction. The cluster stops,
-node0's home page of that extent gets its content from between the two writes, and this release
-starts.
+the home page of that extent on node0 and node1 gets its content from between the two writes, and
+this release starts.
 
-Expected: the three replicas are identical, after a repair if necessary.
-Actual: node0 has holes in place of blocks 1 to 255, and serves them as zeros.
-With --control the cluster has format version 3 throughout.
+Expected: no written block reads as zeros.
+Actual: blocks 1 to 255 read as zeros, and node2 keeps them as doubtful.
+With --control only node0 misses the write, and the audit of holes restores the blocks.
 """
 from full_file_system import *
 
@@ -42,8 +42,7 @@ def count_zero_reads(handle):
 
 def main():
     with Cluster(journal="8M", store="512M", executable=WALBD_0_3, start=False) as cluster:
-        if not IS_CONTROL:
-            cluster.edit("controller0", "initial_format_version = 3", "initial_format_version = 2")
+        cluster.edit("controller0", "initial_format_version = 3", "initial_format_version = 2")
         servers = cluster.nodes + ["gateway0"]
         assert cluster.start("etcd0") and cluster.start("controller0")
         cluster.stop("controller0")
@@ -51,21 +50,26 @@ def main():
         cluster.create("volume")
         cluster.create("filler")
         handle, filler_handle = cluster.connect("volume"), cluster.connect("filler")
-        with open(cluster.path("node0", "store0.img"), "r+b", buffering=0) as store_file:
-            handle.pwrite(b"a" * BLOCK, 0)
-            time.sleep(1)
-            old_page = wait_for_home_page_write(store_file, filler_handle, bytes(BLOCK))
-            handle.pwrite(b"b" * BLOCK * (BLOCK_COUNT - 1), BLOCK)
-            wait_for_home_page_write(store_file, filler_handle, old_page)
-            for name in reversed(servers):
-                cluster.stop(name)
-            os.pwrite(store_file.fileno(), old_page, HOME_PAGE_OFFSET)
+        nodes = ["node0"] if IS_CONTROL else ["node0", "node1"]
+        files = [open(cluster.path(node, "store0.img"), "r+b", buffering=0) for node in nodes]
+        handle.pwrite(b"a" * BLOCK, 0)
+        time.sleep(1)
+        old_pages = [wait_for_home_page_write(file, filler_handle, bytes(BLOCK)) for file in files]
+        handle.pwrite(b"b" * BLOCK * (BLOCK_COUNT - 1), BLOCK)
+        for file, old_page in zip(files, old_pages):
+            wait_for_home_page_write(file, filler_handle, old_page)
+        for name in reversed(servers):
+            cluster.stop(name)
+        for file, old_page in zip(files, old_pages):
+            with file:
+                os.pwrite(file.fileno(), old_page, HOME_PAGE_OFFSET)
         cluster.executable = WALBD
-        assert all(cluster.start(name) for name in ["controller0"] + servers) and cluster.healthy()
+        assert all(cluster.start(name) for name in ["controller0"] + servers)
         handle = cluster.connect("volume")
         zero_count = sum(count_zero_reads(handle) for _ in range(100))
         expect(zero_count == 0, f"no written block reads as zeros; {zero_count} reads did")
-        expect(cluster.identical("volume"), "the replicas are identical")
+        if IS_CONTROL:
+            expect(cluster.healthy() and cluster.identical("volume"), "the replicas are identical")
 
 
 run_main(main)

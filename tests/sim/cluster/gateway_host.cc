@@ -24,7 +24,7 @@ class GatewayHost::NbdFrontEnd {
                   options.owner_name = host.GetName();
                   return Writer::Create(host.GetStoreClient(), std::move(options));
                 }),
-        gate_(host.GetMetadata(), host.GetName(), host.saved_epoch_,
+        gate_(host.GetMetadata(), host.GetStoreClient(), host.GetName(), host.saved_epoch_,
               [&host](const CatalogEpoch& epoch) { host.saved_epoch_ = epoch; }),
         router_(host.GetProcess(), host.GetMetadata(), {&worker_},
                 host.IsConfined() ? host.GetName() : ""),

@@ -92,6 +92,25 @@ TEST_P(ReplyFormatTest, DamagedBlockIsAnIoError) {
   EXPECT_EQ(client->Write(1, "a"), ReplyError::kIo);
 }
 
+// The test makes one block of the write visible, as a commit of its first entries would.
+TEST_F(ConnectionTest, ReplyToAReadThatShowsAPartOfAWriteFollowsTheReplyToThatWrite) {
+  const auto client = Attach();
+  disk.is_newest_first = true;
+  for (const uint32_t write_size : {2 * kBlockSize + 1, (kMaxEntryBlocks + 1) * kBlockSize}) {
+    std::ranges::fill(disk.bytes, 0);
+    disk.has_quorum = false;
+    const uint64_t write_cookie = client->SendWrite(0, std::string(write_size, 'a'));
+    const uint64_t unchanged_cookie = client->SendRequest({Command::kRead, kBlockSize, kBlockSize});
+    const uint64_t changed_cookie = client->SendRequest({Command::kRead, 0, 2 * kBlockSize});
+    ASSERT_TRUE(simulation.RunUntil([&] { return disk.writer->GetPendingCount() == 3; }, 1s));
+    std::fill_n(disk.bytes.begin(), kBlockSize, 'a');
+    disk.has_quorum = true;
+    for (const uint64_t cookie : {unchanged_cookie, write_cookie, changed_cookie}) {
+      EXPECT_EQ(client->ReceiveReply().cookie, cookie) << write_size;
+    }
+  }
+}
+
 TEST_F(ConnectionTest, MaximumRequestSizeIsExact) {
   CreateVolume("large", 2 * kMaxRequestSize);
   const auto client = Attach("large");

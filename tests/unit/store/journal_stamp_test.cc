@@ -297,6 +297,13 @@ TEST_P(JournalSwitchTest, DamageIsFoundInTheFirstLap) {
   EXPECT_EQ(Recover(), Outcome::kDamaged);
 }
 
+TEST_P(JournalSwitchTest, DamageIsFoundInTheFirstStampedBatch) {
+  harness.store->RaiseFormatVersion(kFormatVersion);
+  harness.simulation.RunTask(harness.store->WaitForFormatVersion(kFormatVersion));
+  WriteLastBatch(100, [](LastBatch& batch) { batch.Fill(0, 0, batch.GetSectorCount()); });
+  EXPECT_EQ(Recover(), Outcome::kDamaged);
+}
+
 TEST_P(JournalSwitchTest, PowerCutAtEveryStepOfTheSwitchIsNoDamage) {
   harness.AppendStable(GetLog(), MakeWrite({1, 1}, 11));
   std::vector<sim::DiskImage> images = harness.CollectCrashImages([this] {
