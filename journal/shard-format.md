@@ -71,16 +71,17 @@ The replica is offline for the move, and its two peers keep the quorum. These ti
 | Allocated size | Delta entries | tmpfs | ext4 on a virtual disk |
 |--:|---|--:|--:|
 | 1 GiB | In every extent | 10 to 16 ms | 20 to 77 ms |
-| 100 GiB | In every extent | 0.35 to 0.51 s | 0.9 to 3.1 s |
+| 100 GiB | In every extent | 0.28 to 0.44 s | 0.5 to 1.6 s |
 | 100 GiB | None | 35 ms | 0.18 to 0.23 s |
 
-The first version rewrote every home page, so the last row was like the second. The wide range on ext4 follows the machine's other load. A replica of 1 TiB under random writes would be offline for 10 to 30 s (extrapolated).
-Evicting while the replica still serves would shorten that to the extents written since, and is not built.
+The first version rewrote every home page, so the last row was like the second. With the compaction's usual 8 groups at a time in place of 32, and a CRC32C for each candidate version of a sector, the second row
+was 0.32 to 0.51 s and 0.8 to 2.1 s in runs that alternated with these, and up to 3.1 s on ext4 when the machine was busier. The other rows are from before that change. A replica of 1 TiB under
+random writes would be offline for 5 to 16 s (extrapolated). Evicting while the replica still serves would help little, because the replicas that move are busy ones, which write to every extent again meanwhile.
 
 A move waits on a full file system, and so does an opening that has to finish one.
 
 ## Tests
 
-`CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every disk operation of a split, from each format version, and of a move. `StoreConversionTest` splits
+`CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every write, sync and discard of a split, from each format version, and of a move. `StoreConversionTest` splits
 a store that release 0.3 wrote. `ShardStressTest` runs four threads under ThreadSanitizer. Disabling the marking of foreign extents, the shared flush results, the checkpoints' progress and the recorded verdict together
 failed the test of each.

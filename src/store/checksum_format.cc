@@ -35,19 +35,21 @@ uint32_t ComputeSectorChecksum(const Superblock& superblock, uint64_t offset, co
          version * kVersionMultiplier;
 }
 
-bool IsSectorIntact(const Superblock& superblock, uint64_t offset, const Buffer& page,
-                    size_t sector, uint8_t version = 0) {
+// Returns the version times kVersionMultiplier, if the sector is intact.
+uint32_t ComputeSectorResidue(const Superblock& superblock, uint64_t offset, const Buffer& page,
+                              size_t sector) {
   uint32_t checksum = 0;
   Decoder(page.span().subspan(sector * kSectorSize + kSectorBodySize))(checksum);
-  return checksum == ComputeSectorChecksum(superblock, offset, page, sector, version);
+  return checksum ^ ComputeSectorChecksum(superblock, offset, page, sector, 0);
 }
 
 // `version` is from the delta page. A home page is written first, so it may be one increment ahead.
 bool IsHomeSectorValid(const Superblock& superblock, uint32_t extent, const Buffer& page,
                        size_t sector, uint8_t version) {
-  const auto matches_increment = [&](uint8_t increment) {
-    return IsSectorIntact(superblock, superblock.GetChecksumPageOffset(extent), page, sector,
-                          version + increment);
+  const uint32_t residue =
+      ComputeSectorResidue(superblock, superblock.GetChecksumPageOffset(extent), page, sector);
+  const auto matches_increment = [=](uint8_t increment) {
+    return residue == static_cast<uint8_t>(version + increment) * kVersionMultiplier;
   };
   return matches_increment(0) || std::ranges::any_of(kVersionIncrements, matches_increment);
 }
@@ -67,7 +69,7 @@ DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const B
     : superblock_(superblock), offset_(superblock.GetDeltaPageOffset(group_index)) {
   for (size_t index = 0; index < kSectorCount; ++index) {
     Sector& sector = sectors_[index];
-    if (IsSectorIntact(superblock_, offset_, bytes, index)) {
+    if (ComputeSectorResidue(superblock_, offset_, bytes, index) == 0) {
       Decoder decoder(GetSectorBody(bytes, index));
       decoder(sector);
       if (decoder.GetRemainingBytes().size() >= GetEncodedSize(sector.versions))

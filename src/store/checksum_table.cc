@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxGroupUpdates = 1024;
 // A compaction takes a small share of the device from the flusher.
 constexpr size_t kMaxConcurrentGroups = 8;
+// An exported replica is offline until the compaction ends.
+constexpr size_t kMaxConcurrentExportGroups = 32;
 constexpr size_t kGroupsPerSync = 256;
 constexpr uint64_t kWorkPerPage = 64;
 constexpr size_t kPrefetchCount = 64;
@@ -160,10 +162,12 @@ Task<> ChecksumTable::WaitForHomePage(uint32_t extent) {
 }
 
 void ChecksumTable::StartExport(uint32_t extent) {
+  ++export_count_;
   MarkDirty(extent / kGroupExtents).is_exporting[extent % kGroupExtents] = true;
 }
 
 HomePageVersion ChecksumTable::FinishExport(uint32_t extent) {
+  --export_count_;
   const Group& group = GetGroup(extent);
   WALBD_CHECK(group.is_removed[extent % kGroupExtents]);
   return {extent, group.home_versions[extent % kGroupExtents]};
@@ -393,7 +397,9 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
 Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
                                  Task<> (ChecksumTable::*step)(GroupWrite&)) {
   const IndexedTask run_step = [&](size_t index) { return (this->*step)(writes[index]); };
-  co_await RunConcurrently(loop_, writes.size(), kMaxConcurrentGroups, run_step);
+  co_await RunConcurrently(loop_, writes.size(),
+                           export_count_ > 0 ? kMaxConcurrentExportGroups : kMaxConcurrentGroups,
+                           run_step);
 }
 
 std::vector<uint64_t> ChecksumTable::ListVersions(uint64_t next_version) const {

@@ -169,6 +169,7 @@ class ChecksumTable {
   std::optional<Roaring> recovered_extents_;  // A new Group has the other extents removed.
   Roaring dirty_groups_;
   uint64_t dirty_group_count_ = 0;
+  uint64_t export_count_ = 0;  // The extents between StartExport and FinishExport.
   WorkPacer pacer_;
   Condition delta_page_written_;
   Callback<uint32_t> on_loss_ = [](uint32_t) {};

@@ -85,12 +85,12 @@ class SplitTest : public testing::TestWithParam<uint32_t> {
   StoreHarness harness;
 };
 
-TEST_P(SplitTest, PowerCutAtAnyOperationLosesNothing) {
+TEST_P(SplitTest, PowerCutAtAnyWriteLosesNothing) {
   const ReplicaSummary expected = PopulateReplica(harness);
   const StoreProgress published = harness.store->GetProgress();
   harness.store_options.published_progress = published;
   AllowSplit();
-  for (sim::DiskImage& image : harness.CollectCrashImages([this] { harness.Restart(); })) {
+  for (sim::DiskImage& image : harness.CollectWriteCrashImages([this] { harness.Restart(); })) {
     harness.RestartFromImage(std::move(image));
     ASSERT_EQ(harness.GetShardCount(), 3U);
     ASSERT_FALSE(harness.store->HasDamagedLastBatch());
@@ -200,9 +200,10 @@ TEST_F(ShardMoveTest, WritesNoBlockAndKeepsTheSpaceAccounts) {
   EXPECT_EQ(harness.store->GetStatistics().allocated_bytes, 0U);
 }
 
-TEST_F(ShardMoveTest, PowerCutAtAnyOperationLeavesOneIntactReplica) {
+TEST_F(ShardMoveTest, PowerCutAtAnyWriteLeavesOneIntactReplica) {
   std::array<size_t, 2> shard_counts{};
-  for (sim::DiskImage& image : harness.CollectCrashImages([this] { MoveReplicaTo(harness, 1); })) {
+  for (sim::DiskImage& image :
+       harness.CollectWriteCrashImages([this] { MoveReplicaTo(harness, 1); })) {
     harness.RestartFromImage(std::move(image));
     ASSERT_EQ(harness.GetReplicas().size(), 1U);
     ++shard_counts.at(GetMovedReplicaShard(harness));

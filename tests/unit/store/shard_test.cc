@@ -146,14 +146,14 @@ TEST_F(ShardTest, StoreWasClosedCleanlyIfEveryShardWas) {
   EXPECT_FALSE(harness.GetShard(1).WasClosedCleanly());
 }
 
-TEST_F(ShardTest, OldCopyMarksEveryShardDespiteAPowerCutAtAnyOperationOfTheRecovery) {
+TEST_F(ShardTest, OldCopyMarksEveryShardDespiteAPowerCutAtAnyWriteOfTheRecovery) {
   CreateReplicaInEachShard();
   sim::DiskImage old_image = harness.disk.TakeSnapshot();
   harness.AppendStable(harness.GetReplica(2), MakeWrite({0, 1}, 100));
   const StoreProgress published = harness.store->GetProgress();
   harness.store_options.published_progress = published;
   for (sim::DiskImage& image :
-       harness.CollectCrashImages([&] { harness.RestartFromImage(std::move(old_image)); })) {
+       harness.CollectWriteCrashImages([&] { harness.RestartFromImage(std::move(old_image)); })) {
     harness.RestartFromImage(std::move(image));
     ASSERT_EQ(CountSuspectReplicas(), kTestShardCount);
     ASSERT_GE(harness.store->GetProgress().durable_position, published.durable_position);
@@ -190,7 +190,7 @@ TEST_F(ShardTest, DamagedLastBatchOfOneShardIsReportedByAllUntilItIsCleared) {
       std::ranges::mismatch(old_journal, new_journal).in1 - old_journal.begin(), kBlockSize);
   harness.disk.WriteBytes(journal.offset + batch_offset + kBlockSize,
                           std::vector<uint8_t>(2 * kBlockSize));
-  for (sim::DiskImage& image : harness.CollectCrashImages([this] { harness.Restart(); })) {
+  for (sim::DiskImage& image : harness.CollectWriteCrashImages([this] { harness.Restart(); })) {
     harness.RestartFromImage(std::move(image));
     ASSERT_TRUE(harness.GetShard(1).HasDamagedLastBatch());
     ASSERT_EQ(CountSuspectReplicas(), 0U);

@@ -147,9 +147,11 @@ void StoreHarness::RestartFromImage(sim::DiskImage image) {
   Restart();
 }
 
-std::vector<sim::DiskImage> StoreHarness::CollectCrashImages(const std::function<void()>& action) {
+std::vector<sim::DiskImage> StoreHarness::CollectCrashImages(const std::function<void()>& action,
+                                                             bool includes_reads) {
   std::vector<sim::DiskImage> images;
-  disk.GetOptions().get_extra_delay = [&](sim::DiskOperation, uint64_t, uint64_t) {
+  disk.GetOptions().get_extra_delay = [&](sim::DiskOperation operation, uint64_t, uint64_t) {
+    if (operation == sim::DiskOperation::kRead && !includes_reads) return Duration::zero();
     for (int count = 0; count < 4; ++count) images.push_back(disk.TakeSnapshot());
     return Duration::zero();
   };

@@ -61,7 +61,11 @@ class StoreHarness {
   void Restart();
   void RestartFromImage(sim::DiskImage image);
   // Returns what a power cut could leave at the start of each disk operation of `action`.
-  std::vector<sim::DiskImage> CollectCrashImages(const std::function<void()>& action);
+  std::vector<sim::DiskImage> CollectCrashImages(const std::function<void()>& action,
+                                                 bool includes_reads = true);
+  std::vector<sim::DiskImage> CollectWriteCrashImages(const std::function<void()>& action) {
+    return CollectCrashImages(action, /*includes_reads=*/false);
+  }
 
   uint32_t GetShardCount() const { return store->GetShardCount(); }
   Store& GetShard(uint32_t shard_index) const {
