@@ -19,10 +19,10 @@ namespace walbd {
 namespace {
 
 constexpr uint32_t kShardCount = 4;
-constexpr uint32_t kRoundCount = 6;
+constexpr uint32_t kRoundCount = 4;
 constexpr uint64_t kReplicaExtentCount = 12;
-// It has 30 extents. The spill reserves and the first extent of each replica leave 2.
-constexpr uint64_t kDeviceSize = 171 * kMiB;
+// It has 54 extents. The spill reserves and the first extent of each written replica leave 2.
+constexpr uint64_t kDeviceSize = 266 * kMiB;
 
 Task<> AppendAndCommit(EventLoop& loop, ReplicaLog& log, LogEntry entry) {
   entry.position = {.epoch = 1, .seq = log.GetLastPosition().seq + 1};
@@ -124,6 +124,18 @@ class ShardStressTest : public testing::Test {
     co_return adopted.value();
   }
 
+  // An empty replica in each shard reserves the extents that the moves need afterwards.
+  Task<> CycleExtentsOnFullStore(EventLoop& loop, Store& shard, ReplicaLog& log,
+                                 uint32_t round_index) {
+    EXPECT_TRUE(shard.CreateReplica(kShardCount + shard.GetShardIndex(), 1, {}));
+    co_await WaitForAllThreads(loop);
+    co_await CycleExtents(loop, log, round_index);
+    co_await WaitForAllThreads(loop);
+    Future<> deleted;
+    shard.DeleteReplica(kShardCount + shard.GetShardIndex(), deleted.MakeCallback());
+    co_await deleted;
+  }
+
   Task<> RunShard(EventLoop& loop, Store& shard, uint32_t first_round_index, uint32_t round_count) {
     if (first_round_index == 0) {
       ReplicaLog* created =
@@ -133,12 +145,12 @@ class ShardStressTest : public testing::Test {
       co_await AppendAndCommit(loop, *created, epoch_start);
       co_await WaitForAllThreads(loop);
     }
-    EXPECT_EQ(shard.GetStatistics().capacity_bytes, 30 * kExtentSize);
+    EXPECT_EQ(shard.GetStatistics().capacity_bytes, 54 * kExtentSize);
     EXPECT_EQ(shard.GetReplicas().size(), 1U);
     ReplicaLog* log = shard.GetReplicas().at(0);
     for (uint32_t index = first_round_index; index < first_round_index + round_count; ++index) {
       const StoreProgress progress = shard.GetProgress();
-      co_await CycleExtents(loop, *log, index);
+      co_await CycleExtentsOnFullStore(loop, shard, *log, index);
       EXPECT_GT(shard.GetProgress().durable_position, progress.durable_position);
       log = co_await RotateReplicas(loop, shard, log->GetReplicaId());
     }
