@@ -22,7 +22,6 @@ build_packages=(
   libnghttp2-dev
   libprotozero-dev
   libpugixml-dev
-  libreaderwriterqueue-dev
   libroaring-dev
   libsimdjson-dev
   libspdlog-dev

@@ -61,15 +61,6 @@ class Buffer {
     if (!IsCompact()) *this = CopyFrom(span());
   }
 
-  // Returns a slice that does not keep the bytes allocated. Another thread can copy and destroy it
-  // without taking the reference count's cache line.
-  Buffer Borrow() const {
-    Buffer borrowed;
-    borrowed.data_ = data_;
-    borrowed.size_ = size_;
-    return borrowed;
-  }
-
   Buffer Slice(size_t offset, size_t size) const {
     WALBD_CHECK(offset <= size_ && size <= size_ - offset);
     Buffer slice(*this);

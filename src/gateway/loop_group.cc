@@ -75,17 +75,14 @@ bool LoopGroup::WaitForWork() {
 bool LoopGroup::SleepUntilWork() {
   const TimePoint now = ReadClock();
   TimePoint deadline = TimePoint::max();
-  first_loop_.BeginSleep();
+  first_loop_.PrepareToSleep();
   for (const NestedLoop& nested : nested_loops_) {
-    nested.loop.BeginSleep();
+    nested.loop.PrepareToSleep();
     if (!nested.watch) deadline = now + kUnwatchedLoopPollInterval;
   }
   deadline = std::min(deadline, GetWorkDeadline());
-  const bool has_events = first_loop_.CollectEvents(
+  return first_loop_.CollectEvents(
       deadline == TimePoint::max() ? std::nullopt : std::optional(std::max(deadline, now) - now));
-  first_loop_.EndSleep();
-  for (const NestedLoop& nested : nested_loops_) nested.loop.EndSleep();
-  return has_events;
 }
 
 }  // namespace walbd

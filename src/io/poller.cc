@@ -21,7 +21,6 @@ Status Poller::Registration::SetEvents(int descriptor, uint32_t events) {
   if (::epoll_ctl(poller_.epoll_.Get(), operation, descriptor, &event) != 0) {
     return MakeSystemError(errno, "cannot watch the file descriptor with epoll");
   }
-  if (events_ == 0) ++poller_.descriptor_count_;
   descriptor_ = descriptor;
   events_ = events;
   return {};
@@ -31,7 +30,6 @@ void Poller::Registration::Remove() {
   if (events_ == 0) return;
   ::epoll_ctl(poller_.epoll_.Get(), EPOLL_CTL_DEL, descriptor_, nullptr);
   events_ = 0;
-  --poller_.descriptor_count_;
   for (epoll_event& event : std::span(poller_.events_).first(poller_.event_count_)) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }

@@ -48,8 +48,6 @@ class Poller {
   // Readable while a registered descriptor is ready.
   int GetDescriptor() const { return epoll_.Get(); }
 
-  size_t GetDescriptorCount() const { return descriptor_count_; }
-
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
   // A signal or an io_uring completion may end the wait early.
   bool Wait(std::optional<Duration> timeout);
@@ -63,7 +61,6 @@ class Poller {
   std::array<epoll_event, 256> events_{};
   size_t event_count_ = 0;
   Duration event_interval_{};
-  size_t descriptor_count_ = 0;
 };
 
 }  // namespace walbd

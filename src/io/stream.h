@@ -26,9 +26,6 @@ class StreamHandler {
 
   // `data` is every unconsumed byte, contiguous. The handler may keep slices of it.
   virtual Consumption OnReceive(const Buffer& data) = 0;
-  // Replaces OnReceive for a message whose payload a StreamRelay has verified and copied to
-  // aligned memory that holds only payloads. `header` is the rest of the message.
-  virtual void OnVerifiedMessage(ByteSpan /*header*/, Buffer /*payload*/) { WALBD_CHECK(false); }
   // Bytes have arrived, but fewer than OnReceive requires. It must not use or destroy the stream.
   virtual void OnPartialReceive() {}
   // The send queue has become empty.
@@ -46,9 +43,9 @@ struct AuthenticationOptions {
 };
 
 // A reliable, ordered byte stream. Destroying it closes the connection and drops queued bytes.
-class ByteStream {
+class Stream {
  public:
-  virtual ~ByteStream() = default;
+  virtual ~Stream() = default;
 
   // Starts receiving, or replaces the handler.
   virtual void SetHandler(StreamHandler* handler) = 0;
@@ -66,11 +63,7 @@ class ByteStream {
   virtual void Authenticate(const AuthenticationOptions& options) = 0;
   // Valid once OnReceive has delivered bytes that followed Authenticate.
   virtual const PeerIdentity& GetPeerIdentity() const = 0;
-};
 
-// A ByteStream whose socket belongs to its handler's loop, so that the socket's state is known.
-class Stream : public ByteStream {
- public:
   // While paused, OnReceive is not called and the peer is eventually blocked.
   virtual void SetReceivePaused(bool paused) = 0;
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.

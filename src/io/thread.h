@@ -15,7 +15,4 @@ Result<std::thread> StartThread(const std::string& name, std::move_only_function
 // Returns the number of cores in the calling thread's affinity mask.
 size_t CountUsableCores();
 
-// Returns the machine's cores minus its runnable threads at this moment, or 0 if that is unknown.
-int CountIdleCores();
-
 }  // namespace walbd

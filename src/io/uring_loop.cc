@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 #include <sys/random.h>
 
-#include <algorithm>
 #include <cerrno>
 
 #include "io/clock.h"
@@ -69,24 +68,6 @@ void UringLoop::Post(std::move_only_function<void()> function) {
   has_posted_functions_ = true;
 }
 
-// The fences here and in BeginSleep make this thread see the flag, or the sleeper see the messages.
-void UringLoop::WakeIfSleeping() {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (is_sleeping_.load(std::memory_order_relaxed) && is_sleeping_.exchange(false)) {
-    ::eventfd_write(wakeup_event_.Get(), 1);
-  }
-}
-
-void UringLoop::BeginSleep() {
-  polled_sources_.PrepareToSleep();
-  is_sleeping_.store(true, std::memory_order_relaxed);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-}
-
-bool UringLoop::HasMessages() const { return std::ranges::any_of(inboxes_, &Inbox::HasMessages); }
-
-bool UringLoop::HasDescriptors() const { return poller_->GetDescriptorCount() > (ring_ ? 2 : 1); }
-
 void UringLoop::RunPostedFunctions() {
   std::vector<std::move_only_function<void()>> functions;
   {
@@ -100,8 +81,7 @@ void UringLoop::RunPostedFunctions() {
 }
 
 void UringLoop::RunIteration() {
-  UringLoop* const self = this;
-  if (!waiter_.Wait({&self, 1}).empty()) HandleEvents();
+  if (waiter_.Wait(*this)) HandleEvents();
 }
 
 int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
@@ -109,7 +89,7 @@ int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
   const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() ||
-                        has_posted_functions_ || HasMessages() ||
+                        has_posted_functions_ ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }
@@ -125,7 +105,6 @@ Duration UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
   poller_->DispatchEvents();
   if (has_posted_functions_) RunPostedFunctions();
-  for (Inbox* inbox : inboxes_) inbox->DeliverMessages();
   if (ring_) ring_->DispatchCompletions();
   polled_sources_.DoWork(*iteration_time_);
   RunDeferredTimers();

@@ -52,14 +52,6 @@ class Watch {
 // does not wait for the background work that they resume. All of it has one clock reading.
 class UringLoop final : public EventLoop {
  public:
-  // Messages from another loop (see LoopQueue). Every iteration delivers them.
-  class Inbox {
-   public:
-    virtual ~Inbox() = default;
-    virtual bool HasMessages() const = 0;
-    virtual void DeliverMessages() = 0;
-  };
-
   static Result<std::unique_ptr<UringLoop>> Create();
   ~UringLoop() override;
 
@@ -78,7 +70,7 @@ class UringLoop final : public EventLoop {
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
 
-  // The steps of an iteration, for a thread that runs several loops (see EventWaiter).
+  // The steps of an iteration, for a thread that runs several loops (see LoopGroup).
   // Readable while CollectEvents would return true.
   int GetDescriptor() const;
   // Returns when the loop has work even without an event. It may be in the past.
@@ -89,23 +81,9 @@ class UringLoop final : public EventLoop {
   Duration GetEventInterval() const;
   // Returns the time that it took.
   Duration HandleEvents();
-  // False if CollectEvents can report nothing that GetWorkDeadline does not show.
-  bool HasDescriptors() const;
-  bool HasMessages() const;
-  // Between these calls, new work of any kind makes the descriptor readable.
-  void BeginSleep();
-  void EndSleep() { is_sleeping_.store(false, std::memory_order_relaxed); }
-  // Adds the work of another loop on the same thread to GetBusyTime.
-  void AddThreadBusyTime(Duration duration) { other_loops_busy_time_ += duration; }
+  // Afterwards, new work of any kind makes the descriptor readable.
+  void PrepareToSleep() { polled_sources_.PrepareToSleep(); }
 
-  // Neither may be called while a thread runs the loop.
-  void AddInbox(Inbox& inbox) { inboxes_.push_back(&inbox); }
-  void RemoveInbox(Inbox& inbox) { std::erase(inboxes_, &inbox); }
-  // Thread-safe. It follows the addition of messages to an inbox.
-  void WakeIfSleeping();
-
-  // Unlike GetBusyTime, it excludes the thread's other loops.
-  Duration GetOwnBusyTime() const { return busy_time_; }
   // Thread-safe. Returns the totals of CountEvent.
   std::map<std::string, uint64_t> GetEventCounts() const;
 
@@ -130,7 +108,7 @@ class UringLoop final : public EventLoop {
     return std::chrono::system_clock::now().time_since_epoch();
   }
   uint64_t GenerateRandom() override;
-  Duration GetBusyTime() const override { return busy_time_ + other_loops_busy_time_; }
+  Duration GetBusyTime() const override { return busy_time_; }
   Duration GetQueueingDelay() const override;
   void CountEvent(std::string_view name) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
@@ -154,17 +132,13 @@ class UringLoop final : public EventLoop {
   PolledSourceSet polled_sources_;
   EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
-  std::vector<Inbox*> inboxes_;
   TimePoint previous_start_time_;  // Of the previous iteration.
   Duration previous_duration_{};
   Duration busy_time_{};
-  Duration other_loops_busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;
   std::array<uint64_t, 32> random_values_{};
   size_t random_value_count_ = 0;
 
-  // Other threads read this cache line, which a busy loop does not write.
-  alignas(kCacheLineSize) std::atomic<bool> is_sleeping_ = false;
   std::atomic<bool> has_posted_functions_ = false;
   FileDescriptor wakeup_event_;
   std::unique_ptr<Watch> wakeup_watch_;

@@ -33,7 +33,7 @@ void LoopSampler::RequestSample(Source& source) {
                                         functions = source.functions] {
     MetricSet metrics;
     metrics.AddCounter({"walbd_loop_busy_seconds_total", "Time that an event loop spent on work"},
-                       {{"loop", name}}, loop.GetOwnBusyTime());
+                       {{"loop", name}}, loop.GetBusyTime());
     for (const auto& [event, count] : loop.GetEventCounts()) {
       metrics.AddCounter({"walbd_events_total", "Occurrences of an infrequent event"},
                          {{"event", event}}, count);

@@ -17,7 +17,7 @@ constexpr Duration kRefusalLingerTimeout = 250ms;
 
 }  // namespace
 
-Channel::Channel(EventLoop& loop, std::unique_ptr<ByteStream> stream, Handler& handler)
+Channel::Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler)
     : loop_(loop),
       stream_(std::move(stream)),
       handler_(handler),
@@ -58,16 +58,6 @@ void Channel::OnClosed(const Error& error) {
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
   silent_interval_count_ = 0;
   return DeliverFrames(data);
-}
-
-void Channel::OnVerifiedMessage(ByteSpan prefix, Buffer payload) {
-  silent_interval_count_ = 0;
-  const std::optional<FrameHeader> header = error_ ? std::nullopt : ParseHeader(prefix);
-  if (!header) return;
-  Message message;
-  WALBD_CHECK(DecodeFrame(*header, prefix, std::move(payload), message).has_value());
-  std::get<AppendRequest>(message).is_payload_verified = true;
-  handler_.OnMessage(header->tag, message);
 }
 
 void Channel::OnPartialReceive() {

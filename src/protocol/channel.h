@@ -30,7 +30,7 @@ class Channel : private StreamHandler {
     virtual void OnFailed(const Error& error) = 0;
   };
 
-  Channel(EventLoop& loop, std::unique_ptr<ByteStream> stream, Handler& handler);
+  Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler);
 
   template <typename T>
   void Send(uint64_t tag, const T& message) {
@@ -60,7 +60,6 @@ class Channel : private StreamHandler {
 
  private:
   Consumption OnReceive(const Buffer& data) override;
-  void OnVerifiedMessage(ByteSpan prefix, Buffer payload) override;
   void OnPartialReceive() override;
   // Fails the channel, and returns nothing, if the header is malformed or the frame too large.
   std::optional<FrameHeader> ParseHeader(ByteSpan bytes);
@@ -71,7 +70,7 @@ class Channel : private StreamHandler {
   void StartHeartbeatTimer(int64_t slot_count);
 
   EventLoop& loop_;
-  std::unique_ptr<ByteStream> stream_;
+  std::unique_ptr<Stream> stream_;
   Handler& handler_;
   std::optional<Error> error_;
   size_t max_frame_size_ = SIZE_MAX;

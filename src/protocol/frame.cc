@@ -4,8 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "protocol/validation.h"
-
 namespace walbd {
 namespace {
 
@@ -42,28 +40,10 @@ Result<FrameHeader> DecodeFrameHeader(ByteSpan bytes) {
   return header;
 }
 
-size_t GetRequiredFrameSize(ByteSpan bytes) {
-  if (bytes.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
-  return DecodeFrameHeader(bytes).value_or(FrameHeader()).GetFrameSize();
-}
-
-size_t VerifyAppendPayload(const Buffer& frame) {
-  const Result<FrameHeader> header = DecodeFrameHeader(frame.span());
-  if (!header || header->type != GetMessageType<AppendRequest>()) return 0;
-  Message message;
-  const bool is_intact = DecodeFrame(*header, frame, 0, message) &&
-                         HasIntactPayload(std::get<AppendRequest>(message).entry);
-  return is_intact ? header->payload_size : 0;
-}
-
 Status DecodeFrame(const FrameHeader& header, const Buffer& data, size_t offset, Message& message) {
   const ByteSpan prefix = data.span().subspan(offset, sizeof(header) + header.fields_size);
   Buffer payload;
   if (header.payload_size != 0) payload = data.Slice(offset + prefix.size(), header.payload_size);
-  return DecodeFrame(header, prefix, std::move(payload), message);
-}
-
-Status DecodeFrame(const FrameHeader& header, ByteSpan prefix, Buffer payload, Message& message) {
   if (ComputeCrc32c(prefix.subspan(sizeof(header.checksum))) != header.checksum) {
     return MakeError(ErrorCode::kCorruption, "checksum mismatch in a frame of type {}",
                      header.type);

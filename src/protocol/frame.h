@@ -59,17 +59,7 @@ void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output
 // `bytes` holds at least a FrameHeader. Validates its type and sizes.
 Result<FrameHeader> DecodeFrameHeader(ByteSpan bytes);
 
-// Returns the size of the frame that `bytes` start with, or that of a header if theirs is
-// incomplete or malformed.
-size_t GetRequiredFrameSize(ByteSpan bytes);
-
-// Returns the size of the payload if `frame` is a valid AppendRequest whose blocks match their
-// checksums, and otherwise 0.
-size_t VerifyAppendPayload(const Buffer& frame);
-
 // Decodes the whole frame at `offset` of `data` into `message`, whose payload refers to `data`.
 Status DecodeFrame(const FrameHeader& header, const Buffer& data, size_t offset, Message& message);
-// `prefix` is the frame without its payload.
-Status DecodeFrame(const FrameHeader& header, ByteSpan prefix, Buffer payload, Message& message);
 
 }  // namespace walbd

@@ -190,7 +190,6 @@ struct FollowRequest {
 struct AppendRequest {
   LogMarks marks;
   LogEntry entry;
-  bool is_payload_verified = false;  // By the receiver, against the checksums. It is not encoded.
 
   static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.entry); }
   static auto& GetPayload(auto& self) { return self.entry.payload; }

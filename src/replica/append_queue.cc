@@ -19,11 +19,10 @@ LogPosition AppendQueue::GetLastPosition() const {
                                                                          : entries_.back().position;
 }
 
-Status AppendQueue::Push(LogEntry&& entry, bool is_payload_verified) {
+Status AppendQueue::Push(LogEntry&& entry) {
   const LogPosition previous = GetLastPosition();
   if (entry.position.seq <= previous.seq) return {};
-  const auto validate = is_payload_verified ? ValidateEntryFields : ValidateEntry;
-  if (Status valid = validate(entry, previous, core_.GetBlockCount()); !valid) return valid;
+  if (Status valid = ValidateEntry(entry, previous, core_.GetBlockCount()); !valid) return valid;
   if (entry.position.epoch > writer_epoch_) {
     return MakeError(ErrorCode::kCorruption, "entry of epoch {} under a promise of epoch {}",
                      entry.position.epoch, writer_epoch_);

@@ -22,7 +22,7 @@ class AppendQueue {
   bool IsEmpty() const { return entries_.empty(); }
 
   // Ignores an entry that it already has. An error means that the sender broke the protocol.
-  Status Push(LogEntry&& entry, bool is_payload_verified = false);
+  Status Push(LogEntry&& entry);
   // Commits the entries up to `seq`, now or when they are appended.
   void Commit(uint64_t seq);
   void AppendAdmittedEntries();

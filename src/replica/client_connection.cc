@@ -34,8 +34,8 @@ Status CheckHello(const Message& message, StoreIdentity identity) {
 
 }  // namespace
 
-ClientConnection::ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> stream,
-                                   Store& store, ShardServer& server)
+ClientConnection::ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, Store& store,
+                                   ShardServer& server)
     : store_(store),
       server_(server),
       stream_(*stream),

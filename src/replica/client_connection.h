@@ -16,7 +16,7 @@ class ShardServer;
 class ClientConnection : private Channel::Handler {
  public:
   // `stream` is authenticated, and has delivered no message. The references outlive the connection.
-  ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> stream, Store& store,
+  ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, Store& store,
                    ShardServer& server);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
@@ -33,7 +33,7 @@ class ClientConnection : private Channel::Handler {
 
   Store& store_;
   ShardServer& server_;
-  const ByteStream& stream_;  // Owned by the channel.
+  const Stream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
   Timer hello_timer_;

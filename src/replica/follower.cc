@@ -32,7 +32,7 @@ void Follower::OnAppend(AppendRequest& request) {
     timed_seq_ = request.entry.position.seq;
     timed_arrival_time_ = core_.context.GetBackground().GetArrivalTime();
   }
-  if (Status pushed = queue_.Push(std::move(request.entry), request.is_payload_verified); !pushed) {
+  if (Status pushed = queue_.Push(std::move(request.entry)); !pushed) {
     writer_.Fail(std::move(pushed.error()));
   }
 }

@@ -18,6 +18,7 @@ void ShardRouter::StartMoves(std::vector<ShardMove> moves) {
 }
 
 Task<> ShardRouter::RunMoves(std::vector<ShardMove> moves) {
+  size_t moved_count = 0;
   for (const auto [replica_id, target_index] : moves) {
     const auto location = locations_.find(replica_id);
     if (location == locations_.end() || location->second.pending_change_count > 0 ||
@@ -32,10 +33,12 @@ Task<> ShardRouter::RunMoves(std::vector<ShardMove> moves) {
     locations_.at(replica_id).shard_index = final_index;
     --shards_[source_index].replica_count;
     ++shards_[final_index].replica_count;
+    moved_count += final_index == source_index ? 0 : 1;
     std::vector<Callback<>> waiters = std::move(std::exchange(move_, nullptr)->waiters);
     for (Callback<>& waiter : waiters) waiter();
   }
   balancer_.OnMovesFinished();
+  if (moved_count > 0) spdlog::info("moved {} replicas from a busy shard to others", moved_count);
 }
 
 Task<uint8_t> ShardRouter::MoveReplica(Move& move, uint8_t source_index, uint8_t target_index) {

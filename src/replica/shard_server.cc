@@ -31,7 +31,7 @@ void ShardServer::SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index)
       [this] { router_->Post([](ShardRouter& target) { target.MarkAllReplicasSuspect(); }); });
 }
 
-void ShardServer::AddConnection(std::unique_ptr<ByteStream> stream) {
+void ShardServer::AddConnection(std::unique_ptr<Stream> stream) {
   const auto connection =
       connections_.emplace(connections_.end(), loop_, std::move(stream), store_, *this);
   connection->SetCloseHandler([this, connection](const Error& error) {

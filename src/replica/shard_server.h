@@ -29,7 +29,7 @@ class ShardServer {
   // Until this call, the shard is its store's only one.
   void SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index);
   // `stream` belongs to the shard's loop. It is authenticated, and has delivered no message.
-  void AddConnection(std::unique_ptr<ByteStream> stream);
+  void AddConnection(std::unique_ptr<Stream> stream);
   void OnRequest(Message& message, const ReplyAddress& client);
   void LogClosedConnection(const Error& error);
 

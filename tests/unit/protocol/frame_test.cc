@@ -57,29 +57,6 @@ TEST(FrameTest, DecodedPayloadRefersToTheReceivedBytes) {
   EXPECT_EQ(entry.payload.size(), kBlockSize);
 }
 
-TEST(FrameTest, OnlyAnAppendWithoutAFlippedBitIsVerified) {
-  AppendRequest append = MakeAppend();
-  append.entry.checksums = {ComputeBlockChecksum(append.entry.payload.data())};
-  const Buffer frame = EncodeFrame(1, append);
-  EXPECT_EQ(VerifyAppendPayload(frame), kBlockSize);
-  // The size fields of a complete frame have already been used.
-  for (size_t offset = offsetof(FrameHeader, tag); offset < frame.size(); ++offset) {
-    frame.data()[offset] ^= 1;
-    EXPECT_EQ(VerifyAppendPayload(frame), 0) << offset;
-    frame.data()[offset] ^= 1;
-  }
-  const BlockData data{.checksums = append.entry.checksums, .payload = append.entry.payload};
-  EXPECT_EQ(VerifyAppendPayload(EncodeFrame(1, DataReply{.data = data})), 0);
-}
-
-TEST(FrameTest, RequiredSizeIsThatOfAHeaderUnlessItIsCompleteAndValid) {
-  const Buffer frame = EncodeFrame(1, MakeAppend());
-  EXPECT_EQ(GetRequiredFrameSize(frame.span().first(sizeof(FrameHeader))), frame.size());
-  EXPECT_EQ(GetRequiredFrameSize(frame.span().first(sizeof(FrameHeader) - 1)), sizeof(FrameHeader));
-  frame.data()[offsetof(FrameHeader, type)] = 255;
-  EXPECT_EQ(GetRequiredFrameSize(frame.span()), sizeof(FrameHeader));
-}
-
 TEST(FrameTest, DetectsEveryBitFlipBeforeThePayload) {
   const Buffer frame = EncodeFrame(1, MakeAppend());
   for (size_t bit = 0; bit < 8 * GetFramePrefixSize(MakeAppend()); ++bit) {
