@@ -27,7 +27,7 @@ Result<ShardDescription> ShardHost::StartServer(const ReplicaOptions& options, c
   server_->SetRouter(router, shard_index_);
   const Status loaded = server_->GetReplicas().Load();
   if (!loaded) return std::unexpected(loaded.error());
-  return ShardDescription{server_->GetHandle(), server_->GetReplicas().ListVolumeIds()};
+  return server_->Describe();
 }
 
 void ShardHost::Drop() {

@@ -23,10 +23,15 @@ class HelloReader : private StreamHandler {
  private:
   Consumption OnReceive(const Buffer& data) override;
   void OnClosed(const Error& error) override;
+  // Sends heartbeats, and ends a silent connection, as a Channel does.
+  void OnHeartbeatTimer();
+  void Finish(Result<uint8_t> result);
 
   std::unique_ptr<Stream> stream_;
-  Result<uint8_t> result_ = MakeError(ErrorCode::kTimeout, "no hello arrived");
+  Result<uint8_t> result_;
+  int silent_interval_count_ = 0;
   Callback<Result<uint8_t>> done_;
+  Timer heartbeat_timer_;
   Timer done_timer_;
 };
 

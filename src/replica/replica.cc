@@ -227,9 +227,10 @@ void Replica::OnWriterDisconnected() {
 }
 
 bool Replica::IsMovable() const {
-  return follower_ && follower_->IsCurrent() && core_.CanServeData() && !core_.is_resetting &&
-         !core_.metadata.resync && repairer_.CountDamagedBlocks() == 0 &&
-         core_.metadata.has_audited_holes && unconfirmed_grace_ <= Duration::zero() &&
+  return follower_ && follower_->IsCurrent() && follower_->ArePeersCurrent() &&
+         core_.CanServeData() && !core_.is_resetting && !core_.metadata.resync &&
+         repairer_.CountDamagedBlocks() == 0 && core_.metadata.has_audited_holes &&
+         unconfirmed_grace_ <= Duration::zero() &&
          durable_generation_ == core_.metadata.layout.generation;
 }
 

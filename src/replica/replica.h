@@ -63,8 +63,8 @@ class Replica : private ReplicaLog::Observer {
   // Returns the owner name of the last client session if it has lost its connection, or else "".
   std::string GetDisconnectedOwnerName() const;
 
-  // Whether it streams from a writer and has no background work, so that a move to another shard,
-  // which restarts it, costs only that writer's next attach.
+  // Whether it and its peers stream from a writer, and it has no background work, so that a move to
+  // another shard, which restarts it, costs only that writer's next attach.
   bool IsMovable() const;
   // Tells the writer to attach again. The replica is destroyed next.
   void PrepareMove();

@@ -218,6 +218,10 @@ void ReplicaSet::MarkAllSuspect() {
 std::optional<ReleasedReplica> ReplicaSet::ReleaseReplica(uint64_t replica_id) {
   Replica* replica = FindReplica(replica_id);
   if (replica == nullptr || !replica->IsMovable()) return std::nullopt;
+  // The checkpoints of a move would wait for as long as these last.
+  const Store& store = context_.GetStore();
+  if (!store.DescribeSpaceShortage().empty() || !store.DescribeDeviceFault().empty())
+    return std::nullopt;
   const ReplicaCore& core = replica->GetCore();
   ReleasedReplica released{core.log.GetReplicaId(), core.metadata, replica->GetStatus()};
   replica->PrepareMove();
@@ -235,13 +239,6 @@ void ReplicaSet::ResumeReplica(ReplicaLog& log, const ReleasedReplica& released,
   if (is_suspect) replica->MarkSuspect();
   replicas_[released.status.replica_id] = std::move(replica);
   StartPauseChecks();
-}
-
-absl::btree_map<uint64_t, uint64_t> ReplicaSet::ListVolumeIds() const {
-  absl::btree_map<uint64_t, uint64_t> volume_ids;
-  for (const auto& [id, replica] : replicas_)
-    volume_ids.emplace(id, replica->GetCore().metadata.layout.volume_id);
-  return volume_ids;
 }
 
 void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {

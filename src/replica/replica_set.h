@@ -46,8 +46,6 @@ class ReplicaSet {
 
   bool HasReplica(uint64_t replica_id) const { return replicas_.contains(replica_id); }
   const ReplicaMap& GetReplicaMap() const { return replicas_; }
-  // Returns the volume of each replica, by replica id.
-  absl::btree_map<uint64_t, uint64_t> ListVolumeIds() const;
   ConfinedLinks& GetConfinedLinks() { return confined_links_; }
   StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
   std::vector<ReplicaStatus> GetReplicaStatuses() const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 #include <utility>
 
 namespace walbd {
@@ -40,11 +39,17 @@ std::vector<ShardMove> ShardBalancer::PlanMoves(size_t source, ShardLoad load,
     utilizations[index] = GetUtilization(static_cast<uint8_t>(index), now);
   uint64_t total_count = 0;
   for (const ReplicaLoad& replica : load.replicas) total_count += replica.request_count;
-  std::ranges::stable_sort(load.replicas, std::greater(), &ReplicaLoad::request_count);
+  // The busiest replica stays, because a move interrupts it and cannot give it more than a thread.
+  if (!load.replicas.empty())
+    load.replicas.erase(std::ranges::max_element(load.replicas, {}, &ReplicaLoad::request_count));
+  // The duration of a move grows with the replica's allocated space.
+  std::ranges::stable_sort(load.replicas, std::greater(), [](const ReplicaLoad& replica) {
+    return static_cast<double>(replica.request_count) /
+           static_cast<double>(replica.allocated_bytes + kGiB);
+  });
 
   std::vector<ShardMove> moves;
-  // The busiest replica stays, because a move interrupts it and cannot give it more than a thread.
-  for (const ReplicaLoad& replica : load.replicas | std::views::drop(1)) {
+  for (const ReplicaLoad& replica : load.replicas) {
     const double cost = load.utilization * static_cast<double>(replica.request_count) /
                         static_cast<double>(total_count);
     const auto target = std::ranges::min_element(utilizations);

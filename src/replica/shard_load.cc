@@ -35,7 +35,8 @@ void ShardLoadMeter::Report() {
     if (replica == replicas_.end()) continue;
     const uint64_t count = CountRequests(*replica->second);
     if (count > start_count)
-      load.replicas.push_back({id, count - start_count, replica->second->IsMovable()});
+      load.replicas.push_back({id, count - start_count, replica->second->IsMovable(),
+                               replica->second->GetCore().log.GetAllocatedBytes()});
   }
   on_report_(std::move(load));
 }

@@ -14,6 +14,7 @@ struct ReplicaLoad {
   uint64_t replica_id = 0;
   uint64_t request_count = 0;
   bool is_movable = false;
+  uint64_t allocated_bytes = 0;
 };
 
 // What one shard did during one interval.

@@ -35,15 +35,12 @@ void AddMovingReplica(const ReleasedReplica& replica, const GetStatusRequest& re
 
 }  // namespace
 
-ShardRouter::ShardRouter(EventLoop& loop, size_t thread_count, uint64_t max_replica_count)
-    : loop_(loop),
-      thread_count_(thread_count),
-      max_replica_count_(max_replica_count),
-      balancer_(thread_count) {}
+ShardRouter::ShardRouter(EventLoop& loop, size_t thread_count)
+    : loop_(loop), thread_count_(thread_count), balancer_(thread_count) {}
 
 void ShardRouter::AddShard(const ShardDescription& shard) {
   const auto shard_index = static_cast<uint8_t>(shards_.size());
-  shards_.push_back({shard.server});
+  shards_.push_back({shard.server, shard.max_replica_count});
   for (const auto& [replica_id, volume_id] : shard.volume_ids)
     AddLocation(replica_id, {shard_index, volume_id});
 }
@@ -119,18 +116,14 @@ void ShardRouter::OnChangeAnswered(uint64_t replica_id, bool exists) {
 
 uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
   // The new replica may have to take over the blocks of an earlier one. See ReplicaSeeder.
-  for (const auto& [replica_id, location] : locations_) {
-    if (location.volume_id == volume_id &&
-        shards_[location.shard_index].replica_count <= max_replica_count_) {
-      return location.shard_index;
-    }
-  }
-  const auto get_rank = [this](uint8_t index) {
-    const uint64_t replica_count = shards_[index].replica_count;
+  const auto sibling = std::ranges::find_if(
+      locations_, [volume_id](const auto& entry) { return entry.second.volume_id == volume_id; });
+  const auto get_rank = [&](uint8_t index) {
+    const bool has_sibling = sibling != locations_.end() && sibling->second.shard_index == index;
     const bool is_busy =
         balancer_.GetUtilization(index, loop_.GetTime()) >= ShardBalancer::kMinSourceUtilization;
-    return std::tuple(replica_count >= max_replica_count_, index >= thread_count_, is_busy,
-                      replica_count);
+    return std::tuple(shards_[index].IsFull(), !has_sibling, index >= thread_count_, is_busy,
+                      shards_[index].replica_count);
   };
   uint8_t best_index = 0;
   for (size_t index = 1; index < shards_.size(); ++index) {

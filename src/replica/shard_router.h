@@ -22,11 +22,6 @@ struct ForwardedRequest {
   Callback<Message> on_reply;   // Any thread may call it.
 };
 
-struct ShardDescription {
-  LoopHandle<ShardServer> server;
-  absl::btree_map<uint64_t, uint64_t> volume_ids;  // By replica id.
-};
-
 // Knows the shard of each replica of a store, passes requests to it, and moves replicas between
 // shards. It belongs to the loop of shard 0, and is on no write's path.
 //
@@ -36,8 +31,8 @@ struct ShardDescription {
 // - A store's status lists each replica once, during a move too.
 class ShardRouter {
  public:
-  // Shard `i` runs on thread `i % thread_count`. `max_replica_count` is that of one shard.
-  ShardRouter(EventLoop& loop, size_t thread_count, uint64_t max_replica_count);
+  // Shard `i` runs on thread `i % thread_count`.
+  ShardRouter(EventLoop& loop, size_t thread_count);
 
   // Every shard is added, in order, before any other call.
   void AddShard(const ShardDescription& shard);
@@ -48,7 +43,8 @@ class ShardRouter {
   void MarkAllReplicasSuspect();
   void OnLoadReport(uint8_t shard_index, ShardLoad load);
   // Skips the moves of replicas that are unknown or busy. It does nothing during earlier moves.
-  void StartMoves(std::vector<ShardMove> moves);
+  // Each move first waits for a random time of up to `max_delay`.
+  void StartMoves(std::vector<ShardMove> moves, Duration max_delay = {});
 
   const LoopHandle<ShardServer>& GetShard(size_t index) const { return shards_[index].server; }
   std::vector<uint64_t> ListReplicaIds() const;
@@ -57,7 +53,10 @@ class ShardRouter {
 
  private:
   struct Shard {
+    bool IsFull() const { return replica_count >= max_replica_count; }
+
     LoopHandle<ShardServer> server;
+    uint64_t max_replica_count = 0;
     uint64_t replica_count = 0;
   };
 
@@ -83,13 +82,12 @@ class ShardRouter {
   Future<Message> Execute(size_t shard_index, ForwardedRequest request);
   template <typename Request>
   Task<> Gather(ForwardedRequest forwarded);
-  Task<> RunMoves(std::vector<ShardMove> moves);
+  Task<> RunMoves(std::vector<ShardMove> moves, Duration max_delay);
   // Returns the shard that has the replica afterwards.
   Task<uint8_t> MoveReplica(Move& move, uint8_t source_index, uint8_t target_index);
 
   EventLoop& loop_;
   const size_t thread_count_;
-  const uint64_t max_replica_count_;
   std::vector<Shard> shards_;
   absl::btree_map<uint64_t, Location> locations_;  // By replica id.
   ShardBalancer balancer_;

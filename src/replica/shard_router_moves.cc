@@ -7,23 +7,31 @@
 #include "replica/shard_router.h"
 
 namespace walbd {
+namespace {
+
+// The stores of a volume see the same load, and plan the same moves at the same time. Its client
+// waits only if two of them overlap, and a store that comes second then skips its move.
+constexpr Duration kMaxMoveDelay = 50ms;
+
+}  // namespace
 
 void ShardRouter::OnLoadReport(uint8_t shard_index, ShardLoad load) {
-  StartMoves(balancer_.OnLoadReport(shard_index, std::move(load), loop_.GetTime()));
+  StartMoves(balancer_.OnLoadReport(shard_index, std::move(load), loop_.GetTime()), kMaxMoveDelay);
 }
 
-void ShardRouter::StartMoves(std::vector<ShardMove> moves) {
+void ShardRouter::StartMoves(std::vector<ShardMove> moves, Duration max_delay) {
   if (!moves.empty() && move_task_.GetTaskCount() == 0)
-    move_task_.Spawn(RunMoves(std::move(moves)));
+    move_task_.Spawn(RunMoves(std::move(moves), max_delay));
 }
 
-Task<> ShardRouter::RunMoves(std::vector<ShardMove> moves) {
+Task<> ShardRouter::RunMoves(std::vector<ShardMove> moves, Duration max_delay) {
   size_t moved_count = 0;
   for (const auto [replica_id, target_index] : moves) {
+    if (max_delay > Duration::zero())
+      co_await Sleep(loop_, Duration(loop_.GenerateRandom() % max_delay.count()));
     const auto location = locations_.find(replica_id);
     if (location == locations_.end() || location->second.pending_change_count > 0 ||
-        location->second.shard_index == target_index ||
-        shards_[target_index].replica_count >= max_replica_count_) {
+        location->second.shard_index == target_index || shards_[target_index].IsFull()) {
       continue;
     }
     const uint8_t source_index = location->second.shard_index;

@@ -31,6 +31,13 @@ void ShardServer::SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index)
       [this] { router_->Post([](ShardRouter& target) { target.MarkAllReplicasSuspect(); }); });
 }
 
+ShardDescription ShardServer::Describe() const {
+  ShardDescription description{GetHandle(), {}, store_.GetStatistics().max_replica_count};
+  for (const auto& [id, replica] : replicas_.GetReplicaMap())
+    description.volume_ids.emplace(id, replica->GetCore().metadata.layout.volume_id);
+  return description;
+}
+
 void ShardServer::AddConnection(std::unique_ptr<Stream> stream) {
   const auto connection =
       connections_.emplace(connections_.end(), loop_, std::move(stream), store_, *this);

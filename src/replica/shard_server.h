@@ -14,6 +14,13 @@
 namespace walbd {
 
 class ShardRouter;
+class ShardServer;
+
+struct ShardDescription {
+  LoopHandle<ShardServer> server;
+  absl::btree_map<uint64_t, uint64_t> volume_ids;  // By replica id.
+  uint64_t max_replica_count = 0;
+};
 
 // The connections and the replicas of one shard of a store. It belongs to the shard's loop. A
 // writer's messages and the transfers of blocks stay on that loop, and every other request goes to
@@ -33,6 +40,7 @@ class ShardServer {
   void OnRequest(Message& message, const ReplyAddress& client);
   void LogClosedConnection(const Error& error);
 
+  ShardDescription Describe() const;
   ReplicaSet& GetReplicas() { return replicas_; }
   const ReplicaSet& GetReplicas() const { return replicas_; }
   Store& GetStore() { return store_; }

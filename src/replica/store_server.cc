@@ -18,15 +18,13 @@ StoreServer::StoreServer(EventLoop& loop, Store& store, const ReplicaOptions& op
                          : std::make_shared<BackgroundBudget>(options.resync_bytes_per_second)},
       first_shard_(loop, store, options, run_) {
   if (store.GetShardCount() == 1) return;
-  router_.emplace(loop, std::min<size_t>(thread_count, store.GetShardCount()),
-                  store.GetStatistics().max_replica_count);
+  router_.emplace(loop, std::min<size_t>(thread_count, store.GetShardCount()));
   first_shard_.SetRouter(router_->GetHandle(), 0);
 }
 
 Status StoreServer::Load() {
   const Status loaded = first_shard_.GetReplicas().Load();
-  if (loaded && router_)
-    router_->AddShard({first_shard_.GetHandle(), first_shard_.GetReplicas().ListVolumeIds()});
+  if (loaded && router_) router_->AddShard(first_shard_.Describe());
   return loaded;
 }
 

@@ -120,6 +120,16 @@ TEST_P(ShardTest, MoveOfAllThreeReplicasKeepsTheSessionAndItsClaim) {
   EXPECT_LT(client.session.GetMaxLatency(), 2 * kMaxStall);
 }
 
+TEST_P(ShardTest, ReplicaThatItsQuorumNeedsDoesNotMove) {
+  Scenario scenario(GetParam(), MakeShardedOptions(1));
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kB).Kill();
+  scenario.RunWorkload(client, 200);
+  scenario.RunFor(200ms);
+  const uint8_t target = StartMoveToNextShard(scenario, kA, 0);
+  EXPECT_NE(LocateReplica(scenario, kA, 0), target);
+}
+
 TEST_P(ShardTest, PowerCutAtAnyTimeOfAMoveKeepsOneReplica) {
   for (Duration delay = 50us; delay < 10ms; delay += delay / 2) {
     Scenario scenario(GetParam(), MakeShardedOptions(1));

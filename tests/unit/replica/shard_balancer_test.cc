@@ -44,6 +44,12 @@ TEST_F(ShardBalancerTest, BusiestReplicaStays) {
   EXPECT_THAT(Report(MakeLoad(1, {10, 100}), 0, 1), ElementsAre(ShardMove{0, 1}));
 }
 
+TEST_F(ShardBalancerTest, SmallReplicaMovesBeforeALargeOne) {
+  ShardLoad load = MakeLoad(1, {100, 100, 100});
+  load.replicas[1].allocated_bytes = 100 * kGiB;
+  EXPECT_THAT(Report(load, 0.4), ElementsAre(ShardMove{2, 1}));
+}
+
 TEST_F(ShardBalancerTest, ShortBurstsMoveNothing) {
   for (int burst = 0; burst < 3; ++burst) {
     EXPECT_THAT(Report(MakeLoad(1, {100, 100}), 0, ShardBalancer::kMinBusyReportCount - 1),
