@@ -16,6 +16,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [The journal's format](journal-format.md)
 - [Telling a torn journal batch from a damaged one](journal-stamps.md)
 - [Shards on disk](shard-format.md)
+- [Shards in the node: routing, threads and moves](shards.md)
 - [Where block checksums are kept](checksums.md)
 - [The order of flushing](flush-order.md)
 - [Why uncommitted entries are spilled](spill.md)

@@ -1,5 +1,7 @@
 # Several threads for one device
 
+[Shards](shards.md) have replaced these relays.
+
 ## Problem
 
 Under [the fleet load](../docs/benchmarking.md#the-fleet-load), release 0.1 held a p99 of 1 ms up to about 30,000

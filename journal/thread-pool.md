@@ -1,5 +1,7 @@
 # When loops share a thread
 
+A store now has [shards](shards.md) on fixed threads in place of this pool.
+
 ## Problem
 
 A store now has [five loops](device-threads.md), and a gateway up to eight. Fixed threads that all poll would take 15 cores of three

@@ -1,0 +1,78 @@
+# Shards in the node: routing, threads and moves
+
+[shard-format.md](shard-format.md) has the design on disk.
+
+## Problem
+
+One loop ran the logic of all replicas of a store, at 15 to 22 µs a write, and 150,000 writes/s allow 6.7. [Relays](device-threads.md) had
+moved its sockets and disk writes to four other loops, at the price of two to four hand-offs a write. A prototype with 10 µs of logic a write
+reached 50,000 to 75,000 writes/s at a p99 of 1 ms in that design, and 125,000 to 200,000 with a journal on each of six threads.
+
+So a thread now owns a shard: its connections, replicas, journal, dirty map and flusher. What remained to decide is how a request finds its
+thread, since a store has one address and its clients know nothing of shards.
+
+## How a request reaches its shard
+
+| Option | Result |
+|---|---|
+| A port for each shard | Not built. Layouts, certificates, firewalls and the controller would all learn of shards, and a move would change a layout. |
+| Forward every request to the owner | Not built. It is the relay again: two hand-offs a write. |
+| The replica follows its writer's connection | Not built. It needs no change on the wire and no further connection, but every attach would wait for the checkpoints of a move, which a full file system blocks. |
+| Forward light sessions, and redirect busy ones | Not built. A live session would have to change connections in order, or give up its claim. |
+| Redirect every request | Not built. The controller would hold eight connections to each store, and a creation needs a decision anyway. |
+| **Redirect sessions and transfers, and forward the rest** | Chosen. `Exchange` follows a redirect by itself, so the writer, the controller and the commands did not change. |
+
+The listener's loop reads a connection's `Hello` without consuming it, and moves the socket and its TLS state to the shard that it names.
+A first attach therefore costs a second handshake, unless the replica is in shard 0 or the client remembers its shard.
+
+One router on shard 0 has the only directory. A map under a mutex would save a hop for rare requests, but a lookup could then be outdated by
+the time that its request arrives. With one sender, the order of the posts is the proof: a request finds its replica, and a status that asks all shards at
+once misses only the one replica that is moving, which the router adds. That matters, because an omitted replica looks lost to the controller,
+and a deletion of an unknown replica succeeds.
+
+The simulator runs this code with a loop for each thread (`walbd_sim --shards`). `EventLoop::Post`, `EventLoop::MoveStream` and `Device::Share`
+are all that it had to learn.
+
+## Moves
+
+A move destroys the `Replica` and creates it again in the other shard, as a restart of its store would. Carrying the object over would keep its
+claim, but its timers, tasks and connection all belong to one loop. The reservation that follows a restart protects the claim instead.
+
+All three stores of a volume see the same load, and would move the same replica at the same moment, which stops its client. So each move waits for
+a random time, and a replica stays if its writer's marks show that a peer has stopped acknowledging.
+
+The balancer divides a thread's utilization among its replicas by their request counts. It ignores request sizes, and that a thread batches less
+after it has given load away. The next report corrects both.
+
+New replicas are spread at once. Filling shard 0 first would keep an idle node on one thread and one connection a client, but a rising load would
+then saturate that shard for the seconds that its moves take, and end just below the threshold and not evenly spread.
+
+## Measurements
+
+Commit fabe105f, with the relays, against d1c6e36b, which differs only in the shards. An idle 32-core EPYC, tmpfs, loopback, three alternating
+`bench/run --quick` runs of 4 s. Such runs do not meet the suite's conditions, and in three runs of `hosts-closed` the machine was not idle.
+
+| Row | Relays | Shards |
+|---|--:|--:|
+| `node-closed`, one node on six cores, thousands of writes/s | 181/178/178 | 296/313/297 |
+| Its µs a write | 26.9/27.9/26.1 | 20.3/19.2/20.2 |
+| `hosts-closed`, thousands of writes/s | 129/133/113 | 147/165/151 |
+| Its node µs a replica write | 33.0/31.5/36.3 | 29.3/27.7/28.8 |
+| Its p99, ms | 4.1/4.0/4.8 | 5.3/4.8/5.2 |
+| `write`, 8 volumes at depth 32, thousands of writes/s | 143/139/138 | 440/467/452 |
+| `one-volume`, thousands of writes/s | 182/178/191 | 175/188/189 |
+| Its cores | 10 | 4 |
+
+In `hosts-closed` the three nodes, the gateways and the client share the machine, so it gains least, and its p99 is worse. The target of 13 µs a
+replica write is missed.
+
+One volume did not get faster. Against one node alone, at depth 256 on a busy machine, it gave 209/193/128/196 thousand writes/s on one core.
+Commit f941ddae gave 118/112 when its pool stayed on one thread, and 215/254 on three.
+
+## Left
+
+- A store that has not been split runs on one thread, without the relays. That is every store during a rolling upgrade, and one with a journal below 128 MiB.
+- A volume has one thread in each store, and its shard's part of the journal.
+- The bounds on a confined gateway's connections and unread replies hold for each shard, so they are up to eight times as large for a store.
+- After a writer reports a rollback, the other shards mark their replicas in their own journals, a moment later. A crash in between leaves those unmarked.
+- With fewer threads than shards, the journals of the other shards stay unused.
