@@ -26,6 +26,7 @@ ExportConnection::ExportConnection(const Context& context)
     : context_(context), slow_request_timer_(context.loop, [this] { ReportSlowRequest(); }) {}
 
 ExportConnection::~ExportConnection() {
+  context_.meter.OnRequestsEnded(GetOutstandingCount());
   context_.memory.Release(reserved_bytes_ + GetChargedBytes());
 }
 
@@ -70,6 +71,7 @@ void ExportConnection::SetUnsentBytes(uint64_t unsent_bytes) {
 }
 
 size_t ExportConnection::AddRequest(const Request& request) {
+  context_.meter.OnRequestStarted();
   if (free_indexes_.empty()) {
     free_indexes_.push_back(requests_.size());
     requests_.emplace_back();
@@ -81,7 +83,6 @@ size_t ExportConnection::AddRequest(const Request& request) {
   requests_[index].charged_bytes = reserved_bytes_;
   outstanding_charged_bytes_ += std::exchange(reserved_bytes_, 0);
   outstanding_memory_bytes_ += request.memory_bytes;
-  context_.meter.OnRequestStarted();
   if (!slow_request_timer_.IsPending()) slow_request_timer_.Start(kSlowRequestThreshold);
   return index;
 }
@@ -95,6 +96,7 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   outstanding_charged_bytes_ -= request.charged_bytes;
   context_.memory.Release(request.charged_bytes);
   const Duration latency = context_.loop.GetTime() - request.start_time;
+  context_.meter.OnRequestsEnded(1);
   ClientTotals& totals = context_.meter.GetIntervalTotals();
   if (request.kind == RequestKind::kWrite) totals.writes.Record(request.size, latency);
   if (request.kind == RequestKind::kRead) totals.reads.Record(request.size, latency);

@@ -35,6 +35,17 @@ Task<> NotifyWhenFinished(Task<> task, Condition& finished) {
   finished.NotifyAll();
 }
 
+Task<Result<VolumeLayout>> LookUpWithRetries(EventLoop& loop, Catalog& catalog, std::string name) {
+  const TimePoint deadline = loop.GetTime() + ExportRouter::kLookupRetryTimeout;
+  for (Backoff backoff(10ms, 1s);; co_await Sleep(loop, backoff.TakeDelay())) {
+    Result<VolumeLayout> layout = co_await catalog.LookUpVolume(name);
+    if (layout || layout.error().code != ErrorCode::kTimeout || loop.GetTime() >= deadline) {
+      co_return layout;
+    }
+    loop.CountEvent("gateway.lookup_repeated");
+  }
+}
+
 auto FindRoutes(const auto& routes, const std::string& name) {
   // No valid name sorts between these two.
   return std::ranges::subrange(routes.lower_bound(std::pair(name, SessionKey())),
@@ -329,7 +340,8 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name,
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
-  lookup.Spawn(NotifyWhenFinished(StoreResult(catalog_.LookUpVolume(name), result), finished));
+  lookup.Spawn(
+      NotifyWhenFinished(StoreResult(LookUpWithRetries(loop_, catalog_, name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
   while (!result && !known_layout && FindCachedLayout(name) == nullptr) co_await finished.Wait();
 

@@ -32,6 +32,8 @@ class ExportRouter final : public ExportProvider {
  public:
   // How long a lookup of an attached volume waits for the catalog before it uses the known layout.
   static constexpr Duration kCachedLookupTimeout = 250ms;
+  // How long a lookup is repeated while it times out, as it can when many clients attach at once.
+  static constexpr Duration kLookupRetryTimeout = 30s;
 
   struct OpenRequest {
     VolumeLayout layout;

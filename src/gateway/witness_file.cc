@@ -22,7 +22,8 @@ struct WitnessFile::Record {
   uint64_t write_number = 0;  // Orders the two records of a slot.
   uint64_t generation = 0;
   std::array<MemberCommit, kMaxWitnessedMembers> commits;
-  std::array<uint8_t, 24> reserved{};
+  uint64_t session_id = 0;
+  std::array<uint8_t, 16> reserved{};
   uint32_t commit_count = 0;
   uint32_t checksum = 0;
 
@@ -36,6 +37,7 @@ struct WitnessFile::Record {
 struct WitnessFile::SlotState {
   uint64_t open_number = 0;
   size_t user_count = 0;
+  uint64_t ended_session_id = 0;  // It changes only while the slot has no user.
   std::mutex mutex;  // Guards `newest` and the slot's records, which two sessions may share.
   Record newest;
 };
@@ -70,6 +72,13 @@ class WitnessFile::MappedSlot final : public Slot {
     records_[record.write_number % 2] = record;
   }
 
+  void SetSessionId(uint64_t session_id) override {
+    const std::scoped_lock lock(state_.mutex);
+    state_.newest.session_id = session_id;
+  }
+
+  uint64_t GetEndedSessionId() const override { return state_.ended_session_id; }
+
  private:
   WitnessFile& file_;
   SlotState& state_;
@@ -99,6 +108,7 @@ WitnessFile::WitnessFile(Record* records) : records_(records), slots_(kSlotCount
     }
     if (newest.write_number == 0) continue;
     slots_[index].open_number = newest.open_number;
+    slots_[index].ended_session_id = newest.session_id;
     open_count_ = std::max(open_count_, newest.open_number);
     // A volume whose slot was taken, but never written, has a second slot.
     size_t& known_index = indexes_by_volume_id_.try_emplace(newest.volume_id, index).first->second;
@@ -121,6 +131,7 @@ std::unique_ptr<WitnessStorage::Slot> WitnessFile::OpenSlot(uint64_t volume_id) 
       indexes_by_volume_id_.erase(previous);
     }
     oldest->newest = {.volume_id = volume_id, .write_number = oldest->newest.write_number};
+    oldest->ended_session_id = 0;
     indexes_by_volume_id_[volume_id] = index;
   }
   const size_t index = indexes_by_volume_id_[volume_id];

@@ -41,6 +41,10 @@ class WitnessStorage {
     virtual CommitWitness Read() = 0;
     // It runs before each acknowledgement of a write, so it makes no system call.
     virtual void Write(const CommitWitness& witness) = 0;
+    // The next Write also records `session_id` as the volume's last client session.
+    virtual void SetSessionId(uint64_t session_id) = 0;
+    // Returns the last session that an earlier process has recorded, or 0.
+    virtual uint64_t GetEndedSessionId() const = 0;
   };
 
   virtual ~WitnessStorage() = default;

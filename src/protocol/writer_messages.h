@@ -55,6 +55,8 @@ struct AttachRequest {
   // The last entry that this writer committed with this replica's acknowledgement. Unlike
   // `acknowledged`, no later epoch may drop it.
   LogPosition committed;
+  // A session of an earlier process of this gateway, or 0. The replica is not reserved for it.
+  uint64_t ended_session_id = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
@@ -63,6 +65,7 @@ struct AttachRequest {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.receipt);
     visit(2, self.committed);
+    visit(95, self.ended_session_id);
   }
 };
 

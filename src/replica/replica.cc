@@ -155,7 +155,8 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
   }
   // Only probes wait. A session that asks for a promise has found a quorum without an owner.
   if (request.epoch == 0 && request.mode == AttachMode::kClient &&
-      core_.loop.GetTime() < reservation_deadline_ && request.session_id != GetLastSessionId()) {
+      core_.loop.GetTime() < reservation_deadline_ && request.session_id != GetLastSessionId() &&
+      request.ended_session_id != GetLastSessionId()) {
     return RejectionReason::kOwned;
   }
   // A record is saved only with the first match, so an epoch that lacks one must be replaced.

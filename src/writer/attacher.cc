@@ -95,7 +95,8 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
                     .session_id = policy_.GetSessionId(),
                     .mode = mode_,
                     .owner_name = options_.owner_name,
-                    .layout = layout_});
+                    .layout = layout_,
+                    .ended_session_id = handler_.GetEndedSessionId()});
   }
 }
 

@@ -77,6 +77,7 @@ class Attacher {
     virtual void OnAttached() = 0;
     virtual void OnStopped(Error error) = 0;  // It may destroy the attacher.
     virtual void OnLayoutRefreshNeeded() = 0;
+    virtual uint64_t GetEndedSessionId() const = 0;  // See AttachRequest.
     virtual const LogMarks& GetMarks() const = 0;
     virtual const LogWindow& GetWindow() const = 0;
   };

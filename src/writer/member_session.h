@@ -115,6 +115,7 @@ class MemberSession : private Exchange::Handler {
   bool SendEntries(LogWindow& window, const LogMarks& marks);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
+  uint64_t GetSentCommitSeq() const { return sent_marks_.commit_seq; }
   // Returns when the member was last sent marks.
   TimePoint GetMarksTime() const { return marks_time_; }
   void ExpediteMarks() { marks_time_ = TimePoint::min(); }

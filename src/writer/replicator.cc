@@ -23,7 +23,9 @@ constexpr Duration kLagTolerance = 10ms;
 // New marks wait this long for an entry to ride on. A member may need them to admit more entries,
 // so the delay is short while writes are outstanding (journal/commit-marks.md).
 constexpr Duration kBusyMarksDelay = 10ms;
-constexpr Duration kIdleMarksDelay = 50ms;
+constexpr Duration kIdleMarksDelay = 200ms;  // A store spills an uncommitted entry after 300 ms.
+// A late release only makes a member record a few changed blocks that no peer needs.
+constexpr Duration kReleaseMarkDelay = 1s;
 
 }  // namespace
 
@@ -85,7 +87,8 @@ void Replicator::CreateSessions() {
           client_, member, members_.size(), static_cast<MemberSession::Handler&>(*this)));
     }
   }
-  witness_.OnSessionsCreated(layout_);
+  witness_.OnSessionsCreated(
+      layout_, options_.mode == AttachMode::kMaintenance ? 0 : ownership_.GetSessionId());
 }
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
@@ -386,9 +389,11 @@ void Replicator::SendStaleMarks() {
   witness_.SendIfDue();
   const bool is_idle =
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
-  const TimePoint limit = loop_.GetTime() - (is_idle ? kIdleMarksDelay : kBusyMarksDelay);
   for (const auto& member : members_) {
     if (!member->HasStaleMarks(marks_) || third_copy_delay_.IsDeferred(*member)) continue;
+    const Duration idle_delay =
+        member->GetSentCommitSeq() == marks_.commit_seq ? kReleaseMarkDelay : kIdleMarksDelay;
+    const TimePoint limit = loop_.GetTime() - (is_idle ? idle_delay : kBusyMarksDelay);
     if (member->GetMarksTime() <= limit) {
       member->SendMarks(marks_);
     } else {

@@ -65,6 +65,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnAttached() override;
   void OnStopped(Error error) override;
   void OnLayoutRefreshNeeded() override;
+  uint64_t GetEndedSessionId() const override { return witness_.GetEndedSessionId(); }
   const LogMarks& GetMarks() const override { return marks_; }
   const LogWindow& GetWindow() const override { return window_; }
 

@@ -19,7 +19,7 @@ uint64_t ComputeMemberKey(const Member& member) {
 
 }  // namespace
 
-void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
+void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout, uint64_t client_session_id) {
   witness_.commits.clear();
   for (const auto& member : members_) {
     witness_.commits.push_back({.member_key = ComputeMemberKey(member->GetMember())});
@@ -27,6 +27,7 @@ void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
   const bool is_first_layout = std::exchange(witness_.generation, layout.generation) == 0;
   if (!is_first_layout || client_.GetWitnessStorage() == nullptr) return;
   slot_ = client_.GetWitnessStorage()->OpenSlot(layout.volume_id);
+  unrecorded_session_id_ = client_session_id;
   if (slot_) Adopt(slot_->Read());
 }
 
@@ -68,6 +69,7 @@ void WitnessKeeper::CollectCommits() {
 void WitnessKeeper::OnCommit() {
   has_unsent_commit_ = true;
   if (!slot_) return;
+  if (unrecorded_session_id_ != 0) slot_->SetSessionId(std::exchange(unrecorded_session_id_, 0));
   CollectCommits();
   slot_->Write(witness_);
 }

@@ -20,7 +20,10 @@ class WitnessKeeper {
       : client_(client), members_(members) {}
 
   // Call it whenever the members' sessions were created for `layout`, before they attach.
-  void OnSessionsCreated(const VolumeLayout& layout);
+  // `client_session_id` is 0 for a maintenance session.
+  void OnSessionsCreated(const VolumeLayout& layout, uint64_t client_session_id);
+  // See AttachRequest::ended_session_id.
+  uint64_t GetEndedSessionId() const { return slot_ ? slot_->GetEndedSessionId() : 0; }
   // Adopts the witnesses in the members' last answers. Returns true if that has raised a position,
   // which the promises that were requested earlier do not cover.
   bool AdoptAnsweredWitnesses();
@@ -37,6 +40,7 @@ class WitnessKeeper {
   const MemberSessions& members_;
   CommitWitness witness_;  // Its commits are ordered like `members_`.
   std::unique_ptr<WitnessStorage::Slot> slot_;
+  uint64_t unrecorded_session_id_ = 0;  // Until the first commit.
   bool has_unsent_commit_ = false;
   TimePoint send_time_ = client_.GetLoop().GetTime();
 };

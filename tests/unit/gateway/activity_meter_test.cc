@@ -19,6 +19,20 @@ TEST_F(ActivityMeterTest, VolumeReportsItsRequestsOnceAndThenStaysSilent) {
   EXPECT_EQ(disk.reports[0].reads.byte_count, 3);
 }
 
+TEST_F(ActivityMeterTest, ReportOfAQuietVolumeLeavesWithItsNextRequest) {
+  const auto client = Attach();
+  client->Write(0, "data");
+  simulation.RunFor(1200ms);
+  EXPECT_EQ(disk.reports.size(), 0);
+  client->Write(4, "more");
+  ASSERT_EQ(disk.reports.size(), 1);
+  EXPECT_EQ(disk.reports[0].writes.latency.GetCount(), 1);
+  EXPECT_EQ(disk.reports[0].outstanding_count, 0);
+  simulation.RunFor(60s);
+  ASSERT_EQ(disk.reports.size(), 2);
+  EXPECT_EQ(disk.reports[1].writes.latency.GetCount(), 1);
+}
+
 TEST_F(ActivityMeterTest, StalledVolumeKeepsReportingItsQueue) {
   const auto client = Attach();
   disk.has_quorum = false;

@@ -297,6 +297,14 @@ TEST_F(ExportTest, AttachedVolumeAcceptsConnectionsWhileEtcdIsUnreachable) {
   EXPECT_EQ(first->Read(0, 4), "data");
 }
 
+TEST_F(ExportTest, AttachWaitsWhileLookupsTimeOut) {
+  key_value_store.SetFaults({.is_partitioned = true});
+  Timer heal_timer(key_value_store.GetLoop(), [this] { key_value_store.SetFaults({}); });
+  heal_timer.Start(ExportRouter::kLookupRetryTimeout / 2);
+  EXPECT_EQ(Attach()->Write(0, "data"), ReplyError::kNone);
+  EXPECT_GT(simulation.GetEventCount("gateway.lookup_repeated"), 0);
+}
+
 TEST_F(ExportTest, NewConnectionSeesAResizedVolume) {
   const auto first = Attach();
   VolumeRecord record = GetRecord("disk");

@@ -33,6 +33,19 @@ TEST_F(WitnessFileTest, LastWriteOfEachVolumeSurvivesARestart) {
   EXPECT_EQ(file_->OpenSlot(3)->Read(), CommitWitness());
 }
 
+TEST_F(WitnessFileTest, OnlyTheSessionOfAnEarlierProcessHasEnded) {
+  for (uint64_t session_id = 1; session_id <= 2; ++session_id) {
+    auto slot = file_->OpenSlot(1);
+    slot->SetSessionId(session_id);
+    slot->Write(MakeWitness(1));
+    EXPECT_EQ(file_->OpenSlot(1)->GetEndedSessionId(), session_id - 1);
+    slot.reset();
+    Reopen();
+    EXPECT_EQ(file_->OpenSlot(1)->GetEndedSessionId(), session_id);
+  }
+  EXPECT_EQ(file_->OpenSlot(2)->GetEndedSessionId(), 0);
+}
+
 TEST_F(WitnessFileTest, TornRecordYieldsThePreviousWitness) {
   for (uint64_t seq = 1; seq <= 2; ++seq) file_->OpenSlot(1)->Write(MakeWitness(seq));
   constexpr int kFirstSeqOffset = 48;  // In the first record, which has the second write.
