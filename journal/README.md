@@ -46,6 +46,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Porting the tests of VMs to versions and holders](vm-test-port.md)
 - [The vhost-user back end](vhost-user.md)
 - [Keeping an old NBD connection's writes from landing after a reconnect](nbd-reconnect.md)
+- [Restarting a gateway without closing its clients' sockets](gateway-restart.md)
 - [Writes that are executed twice](resubmitted-writes.md)
 - [Guests on current QEMU, under UEFI and across a host's shutdown](qemu-versions.md)
 - [Importing images that are not raw](image-conversion.md)

@@ -1,0 +1,56 @@
+# Restarting a gateway without closing its clients' sockets
+
+## Problem
+
+Each upgrade of a gateway closed every client connection. With 200 volumes the longest stall was 149 to 795 ms, mostly the clients'
+backoff. QEMU 7.2 can hang a vhost-user disk at a reconnect, and libvirt before 9.2 drops the option with which an NBD disk reconnects.
+
+## Options
+
+Only the last one was built.
+
+| Option | For | Against |
+|---|---|---|
+| Leave the sockets in systemd's descriptor store | A plain `systemctl restart` would keep them. | Only under systemd. A next executable that fails to start, or that is too old to read them, leaves the clients connected to nothing. |
+| Start a second process, and pass the sockets when it is ready | The process's start is outside the stall. | The process id changes, which ends a container and misleads other supervisors. Both processes want the name, the listeners, the state directory and the metrics port. |
+| **Check the next executable in a child, then `execve` it** | One process, and descriptors pass by number. A bad executable, configuration or certificate, or an unreachable etcd, changes nothing. | The start is inside the stall. |
+
+The signal is SIGUSR2. SIGHUP was the first choice, but servers are documented to ignore it, and a terminal sends it.
+
+## What is passed
+
+A connection stops taking requests, and is saved when those that it has started are complete. So no request crosses the restart, and the
+next executable attaches each volume as it would after a crash.
+
+- **NBD:** the negotiated features, the received bytes that are not yet a submitted request, and the unsent replies. Only Unix sockets are
+  kept: on TCP, the [order of writes across a reconnect](nbd-reconnect.md) needs the probes' state, and TLS its keys.
+- **vhost-user:** the features and the queues' settings, with all descriptors. A device now keeps the messages that mapped its memory and its
+  in-flight region, and they are handled again. A device that logs dirty pages is closed as before, so its migration fails.
+
+A plain NBD client assumes that nobody else has written while its connection was open. A reconnecting client gives that up, but a kept one
+does not, and the volume is free for a moment. So the saved connection names its session, and is closed unless the log that the new session
+adopts names that one as its last client. A new connection to a volume waits for the volume's saved ones. It could otherwise be closed
+by the older connection that it replaces.
+
+## Result
+
+200 volumes at 10,000 writes/s over NBD, on eight cores of a VM whose other cores were compiling: no connection closed. The longest
+stalls of three restarts were 200 to 320 ms, so **the target of 100 ms is missed**. The log of two of them shows where the time goes:
+
+| Step | ms |
+|---|--:|
+| Complete the outstanding requests, and release the volumes | 5 to 34 |
+| `execve` until the NBD socket listens: 40 libraries, OpenSSL's setup, one handshake and nine requests to etcd | 50 to 60 |
+| Replace 200 vhost-user sockets | 13 to 16 |
+| Look up and attach 200 volumes, with 24 handshakes | 36 to 156 |
+
+Each volume's first write then commits a new version, which is one more epoch. Only a second process that is ready before the first one
+stops can hide the second and third rows. It would also have to open its store connections ahead.
+
+## Two other waits
+
+- **After a power cut of everything**, the replicas stayed reserved for 7 s for a plain client whose gateway had died with them. A gateway now
+  keeps each volume's last session id in its [file of commits](../docs/disk-format.md#a-gateways-file-of-commits), and presents the id that an
+  earlier process left. That session cannot return, so the reservation protects nobody. A gateway on another host still waits.
+- **A lookup that timed out** refused its NBD client, although etcd was only overloaded. It is now repeated for 30 s. A refused connection to
+  etcd still fails at once.
