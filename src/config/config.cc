@@ -171,6 +171,7 @@ class SectionReader {
       return ValidatePublishedPath(gateway.relay_directory);
     });
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
+    table.ReadSize("memory_limit", gateway.memory_limit_bytes, MemoryBudget::kMinLimitBytes);
     table.ReadBoolean("connection_per_volume", gateway.connection_per_volume);
   }
 

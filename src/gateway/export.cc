@@ -247,6 +247,7 @@ void Export::CreateWriter() {
   attach_timer_.Stop();
   WriterOptions options;
   options.layout = layout_;
+  options.retention_account = &memory_;
   if (clients_.vm) {
     options.holder = guest_->GetRequest();
     is_awaiting_token_ = options.holder->origin == GuestOrigin::kIncoming;

@@ -98,6 +98,8 @@ uint64_t ReadTicksSinceBoot() {
 
 class ThreadedGateway final : public Gateway {
  public:
+  explicit ThreadedGateway(uint64_t memory_limit_bytes) : memory_budget_(memory_limit_bytes) {}
+
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options,
                           std::optional<std::vector<SavedConnection>> saved_connections) {
     const auto read_cluster_id = [&] { return WaitForClusterId(loop, store); };
@@ -361,7 +363,7 @@ Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(
     std::optional<std::vector<SavedConnection>> saved_connections) {
   Status status = ValidateGatewayOptions(options);
   if (!status) co_return std::unexpected(std::move(status.error()));
-  auto gateway = std::make_unique<ThreadedGateway>();
+  auto gateway = std::make_unique<ThreadedGateway>(options.memory_limit_bytes);
   status = co_await gateway->Initialize(loop, key_value_store, std::move(options),
                                         std::move(saved_connections));
   if (!status) co_return std::unexpected(std::move(status.error()));

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "gateway/memory_budget.h"
 #include "gateway/saved_connection.h"
 #include "io/uring_loop.h"
 #include "metadata/key_value_store.h"
@@ -28,6 +29,7 @@ struct GatewayOptions {
   bool is_confined = false;             // The gateway's certificate permits only granted volumes.
   std::string legacy_certificate_name;  // See GatewayRecord.
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
+  uint64_t memory_limit_bytes = MemoryBudget::kDefaultLimitBytes;
   // No two volumes share a connection to a store, as if each were on its own host.
   bool connection_per_volume = false;
 };

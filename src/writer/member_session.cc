@@ -142,6 +142,7 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
     exchange_->Send(request);
     in_flight_cost += request.entry.GetCost();
   }
+  in_flight_cost_ = in_flight_cost;
   return false;
 }
 

@@ -52,6 +52,10 @@ class MemberSession : private Exchange::Handler {
   bool IsStreaming() const { return state_ == State::kStreaming; }
   // The last entry that was sent. Valid while streaming.
   uint64_t GetSentSeq() const { return sent_seq_; }
+  // An upper bound of the cost of the entries that were sent and are not acknowledged.
+  uint64_t GetInFlightCost() const {
+    return IsStreaming() && progress_.durable_seq < sent_seq_ ? in_flight_cost_ : 0;
+  }
   // Null unless the state is kRejected.
   const Rejection* GetRejection() const {
     return state_ == State::kRejected ? &rejection_ : nullptr;
@@ -161,6 +165,7 @@ class MemberSession : private Exchange::Handler {
   ProgressReceipt receipt_;
   std::string connection_error_;
   uint64_t sent_seq_ = 0;
+  uint64_t in_flight_cost_ = 0;  // When an entry was last sent.
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;

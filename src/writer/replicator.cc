@@ -66,6 +66,7 @@ void Replicator::Close() {
   }
   for (const auto& member : members_) member->Detach(final_marks);
   attacher_.Close();
+  if (options_.retention_account != nullptr) options_.retention_account->SetRetainedBytes(0);
 }
 
 void Replicator::CreateSessions() {
@@ -312,10 +313,29 @@ void Replicator::TrimWindow() {
     acknowledged_seq = std::min(acknowledged_seq, durable_seq);
   }
   window_.TrimThrough(acknowledged_seq);
-  while (window_.GetCost(window_.GetFirstSeq() - 1, window_.GetCompletedSeq()) >
-         kMaxRetainedBlocks) {
-    window_.TrimThrough(window_.GetFirstSeq());
+  LimitRetention();
+}
+
+void Replicator::LimitRetention() {
+  const auto get_retained_blocks = [this] {
+    return window_.GetCost(window_.GetFirstSeq() - 1, window_.GetCompletedSeq());
+  };
+  RetentionAccount* account = options_.retention_account;
+  uint64_t max_blocks = kMaxRetainedBlocks;
+  if (account != nullptr &&
+      get_retained_blocks() * kBlockSize > RetentionAccount::kUnchargedBytes) {
+    max_blocks = std::min(max_blocks, account->GetLimitBytes() / kBlockSize);
   }
+  while (get_retained_blocks() > max_blocks) window_.TrimThrough(window_.GetFirstSeq());
+  if (account == nullptr) return;
+  // A member's connection may still hold entries that the window has dropped.
+  uint64_t held_blocks = get_retained_blocks();
+  for (const auto& member : members_) {
+    if (member->GetProgress().durable_seq + 1 < window_.GetFirstSeq()) {
+      held_blocks += member->GetInFlightCost();
+    }
+  }
+  account->SetRetainedBytes(held_blocks * kBlockSize);
 }
 
 void Replicator::StartPacingPhase(TimePoint now) {

@@ -79,6 +79,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void StartPacingPhase(TimePoint now);
   bool IsLagging(const MemberSession& member, TimePoint now);
   void TrimWindow();
+  void LimitRetention();
   void SendCatchUp(MemberSession& member);
   void SendStaleMarks();
 

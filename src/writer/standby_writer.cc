@@ -97,6 +97,7 @@ void StandbyWriter::EnterStandby() {
 DirectWriterOptions StandbyWriter::CompleteOptions(DirectWriterOptions options) {
   options.layout = layout_;
   options.owner_name = options_.owner_name;
+  options.retention_account = options_.retention_account;
   options.is_vm_gone = [this](const VmIdentity& vm) {
     return options_.is_vm_gone && options_.is_vm_gone(vm);
   };

@@ -11,6 +11,7 @@
 #include "protocol/store_client.h"
 #include "protocol/writer_messages.h"
 #include "writer/ownership_request.h"
+#include "writer/retention_account.h"
 #include "writer/volume.h"
 
 namespace walbd {
@@ -32,6 +33,7 @@ struct WriterOptions {
   bool expects_writes = false;
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;
+  RetentionAccount* retention_account = nullptr;  // Optional. It outlives the writer.
 
   // Requests may be submitted from now on. Without a quorum the writer keeps trying, and neither
   // callback runs.

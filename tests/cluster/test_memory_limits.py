@@ -60,6 +60,27 @@ def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_s
     assert get_memory_bytes(cluster, "gateway0", "VmHWM") < 512 * MIB
 
 
+@pytest.mark.parametrize("paused_nodes", [("node2",), ("node1", "node2")], ids=["lag", "no_quorum"])
+def test_gateway_stays_within_its_configured_limit(new_cluster, paused_nodes):
+    cluster, limit_bytes, volume_count = new_cluster, 384 * MIB, 100
+    cluster.configure(volatile_cache=False)
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["memory_limit"] = limit_bytes
+    cluster.start_all()
+    clients = connect_to_new_volumes(cluster, "volume", volume_count, MIB)
+    for client in clients:
+        client.write(0, b"first")
+    cluster.pause(*paused_nodes)
+    content, write_count = b"a" * (MIB // 4), 24
+    unsent = send_until_blocked(clients, encode_write(0, content) * write_count)
+    assert get_memory_bytes(cluster, "gateway0", "VmHWM") < limit_bytes + volume_count * 64 * 1024
+    cluster.resume(*paused_nodes)
+    clients[-1].stream.sendall(unsent[clients[-1].stream])
+    for _ in range(write_count):
+        clients[-1].receive_reply()
+    assert clients[-1].read(0, len(content)) == content
+
+
 def test_gateway_threads_reuse_each_others_freed_memory(new_cluster, monkeypatch):
     # By default jemalloc returns freed memory within 1 s, which the run would outlast.
     monkeypatch.setenv("MALLOC_CONF", "dirty_decay_ms:-1")

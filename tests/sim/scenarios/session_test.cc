@@ -113,6 +113,47 @@ TEST_P(SessionTest, ClientWithAShortTimeoutAttachesAfterAnUncleanRestart) {
   EXPECT_GE(waited_time, kUnconfirmedPromiseGrace);
 }
 
+// Remembers one volume's last session across its gateway's restarts.
+class SessionIdStorage final : public WitnessStorage {
+ public:
+  void EndProcess() { ended_session_id_ = session_id_; }
+  std::unique_ptr<Slot> OpenSlot(uint64_t /*volume_id*/) override {
+    return std::make_unique<SessionIdSlot>(*this);
+  }
+
+ private:
+  struct SessionIdSlot final : Slot {
+    explicit SessionIdSlot(SessionIdStorage& owner) : storage(owner) {}
+    CommitWitness Read() override { return {}; }
+    void Write(const CommitWitness& /*witness*/) override {}
+    void SetSessionId(uint64_t session_id) override { storage.session_id_ = session_id; }
+    uint64_t GetEndedSessionId() const override { return storage.ended_session_id_; }
+
+    SessionIdStorage& storage;
+  };
+
+  uint64_t session_id_ = 0;
+  uint64_t ended_session_id_ = 0;
+};
+
+TEST_P(SessionTest, OnlyTheRestartedGatewaySkipsTheReservationForItsSession) {
+  for (const bool has_session_ended : {false, true}) {
+    SessionIdStorage storage;
+    Scenario scenario(GetParam(), {.controller_count = 0});
+    GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+    gateway.GetStoreClient().SetWitnessStorage(&storage);
+    scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+    scenario.CutAllPower();
+    if (has_session_ended) storage.EndProcess();
+    if (!gateway.IsRunning()) gateway.Start();
+    gateway.GetStoreClient().SetWitnessStorage(&storage);
+    scenario.StartNodes({kA, kB, kC});
+    Client& client = scenario.BeginAttach(kFirstGateway);
+    scenario.RunFor(3s);
+    EXPECT_EQ(client.session.IsAttached(), has_session_ended);
+  }
+}
+
 TEST_P(SessionTest, WaitForTheThirdReplicaOverlapsTheReservation) {
   Scenario scenario(GetParam(), {.controller_count = 0});
   scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "gateway/nbd/connection.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
@@ -82,6 +84,36 @@ TEST_F(MemoryBudgetTest, EndedSessionReleasesItsOutstandingRequests) {
   EXPECT_GT(memory_budget.GetUsedPoolBytes(), 0);
   disk.writer->Stop({ErrorCode::kConflict, "taken over"});
   EXPECT_EQ(memory_budget.GetUsedPoolBytes(), 0);
+}
+
+TEST(MemoryAccountTest, RequestsOfAnyNumberOfSessionsStayWithinTheLimit) {
+  MemoryBudget budget(MemoryBudget::kMinLimitBytes);
+  std::deque<MemoryAccount> accounts;
+  uint64_t charged_bytes = 0;
+  for (int index = 0; index < 1000; ++index) {
+    MemoryAccount& account = accounts.emplace_back(budget);
+    ASSERT_TRUE(account.TryCharge(MemoryBudget::kUnchargedRequestBytes));
+    while (account.TryCharge(kBlockSize)) charged_bytes += kBlockSize;
+  }
+  EXPECT_GT(charged_bytes, 96 * kMiB);
+  EXPECT_LT(charged_bytes, 128 * kMiB);
+}
+
+TEST(MemoryAccountTest, LaggingVolumesShareTheRetainedBytesAndLeaveRoomForRequests) {
+  MemoryBudget budget;
+  std::deque<MemoryAccount> accounts;
+  EXPECT_GE(accounts.emplace_back(budget).GetLimitBytes(), 16 * kMiB);
+  while (accounts.size() < 200) accounts.emplace_back(budget);
+  for (int round = 0; round < 100; ++round) {
+    for (MemoryAccount& account : accounts) account.SetRetainedBytes(account.GetLimitBytes());
+  }
+  EXPECT_LE(budget.GetUsedSharedBytes(), 400 * kMiB);
+  MemoryAccount healthy(budget);
+  EXPECT_GE(healthy.GetLimitBytes(), 512 * kKiB);
+  ASSERT_TRUE(healthy.TryCharge(64 * kMiB));
+  healthy.Release(64 * kMiB);
+  for (MemoryAccount& account : accounts) account.SetRetainedBytes(0);
+  EXPECT_EQ(budget.GetUsedSharedBytes(), 0);
 }
 
 // The pool is exhausted. The parameter enables structured replies.
