@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, many_hosts, repairs, scenarios, single_node
+from . import ceph, faults, gateway_restart, many_hosts, repairs, scenarios, single_node
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -212,6 +212,13 @@ ROWS = (
     Row("bursts", "200 volumes at 10 writes/s, four of them bursting",
         scenarios.measure_steady_load, (*RATE_AND_LATENCY, Target("longest_stall_ms")),
         Load(200, 32, rate=2000, burst_volumes=4)),
+    Row("lone-host", "A gateway with one volume at 750 writes/s", scenarios.measure_steady_load,
+        (Target("gateway_us_per_write", maximum=100), *LATENCY_AND_FLOOR),
+        Load(1, 2048, depth=8, rate=750, threads=1), ENCRYPTED),
+    Row("gateway-restart", "A planned restart of a gateway with 200 volumes",
+        gateway_restart.measure_planned_restart,
+        (Target("longest_stall_ms", maximum=100), Target("reconnect_count", maximum=0)),
+        replace(FLEET_LOAD, rate=10_000), ENCRYPTED),
     Row("sweep", "Rate against p99, in an open loop", scenarios.measure_rate_sweep,
         (Target("p99_ms_at_50%"), Target("p99_ms_at_90%"), Target("writes_per_second"))),
     Row("limits", "The machine's limits", scenarios.measure_machine_limits,
