@@ -60,6 +60,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 ## Control plane
 
 - [Noticing that etcd has gone back](catalog-epoch.md)
+- [One library of administrative operations](admin-operations.md)
 - [Rebuilding volume records from the stores](catalog-rebuild.md)
 - [A restore of etcd can give a layout two successors](layout-forks.md)
 - [A change of settings starts no epoch](settings-and-membership.md)

@@ -28,7 +28,10 @@ acknowledged before the replica knows that it is committed.
   cluster in which the volume was never deleted, and that volume must be restored. Refusing such a deletion would leave a volume whose nodes are gone
   undeletable. It needs `--ignore-unreachable`, and the command says that it is pending.
 - A deleted volume is listed while all stores with its tombstone are down. The running processes then have the state from before the deletion.
+  If the name was reused, a client that gives no volume id then reads the deleted volume. A gateway that has served the new one could tell, but keeps no tombstones.
+  The attach advances the log, so the deleted volume is kept and reported when the stores return, and holds the name until it is deleted again. The new volume is intact.
 - A store keeps 2,000 tombstones. An older deletion that a restore undoes returns as a record without replicas.
 
 **Tests.** `test_deleted_volume_stays_deleted`, and the deletion cases of `CatalogEpochTest`. The simulator's random runs fail if a volume returns
-whose tombstone a store has. `test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` is expected to fail.
+whose tombstone a store has. `test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` and
+`test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore` are expected to fail.

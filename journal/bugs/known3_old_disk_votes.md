@@ -72,8 +72,8 @@ Let A and B acknowledge a write W that C lacks, and let A be rolled back in plac
 3. The gateway that attaches has no position of A from after t, in a session or in its file.
 4. A's generation id is as at t, or unreadable, or A's node was restored with its memory and has not started again. Nobody declares the restore.
 
-**No rule can refuse that history without refusing a correct one.** Take a second history that equals the first up to t. At t, A and B lose power, before W
-is sent, and B never returns. C, etcd and the gateway stop where they stopped hearing from A in the first history.
+**No rule can refuse that history without refusing a correct one.** Take a second history that equals the first up to t. At t, A loses power. B and C go on to commit
+whatever C received after t in the first history. Then B loses power, before W is sent, and never returns. etcd and the gateway stop where they stopped hearing from A.
 
 - A's disk holds the image in both, and by 4 so does all that A can read of its machine.
 - By 1 and 2, whatever etcd and C hold about A is from before t. What else they have received since t is no evidence: entries that C has are adopted
@@ -87,6 +87,10 @@ that every later attach must read, breaks the symmetry, and that is a further re
 The proof does not cover two gaps of the implementation, in which evidence exists and is not used. C may have received entries from after t that are
 newer than its last witness, by up to a second. Their commit marks do not say whether A or B acknowledged them, so the second history is still possible
 for C, but a mark with positions would have told. And another gateway's file may know of W, but an attach cannot wait for every gateway.
+
+A model that wrote none of this checked the proof against the code. It corrected the second history, in which B had failed at t: C could then have no entry that
+was committed after t. A commit mark beyond the end of C's log would prove that both A and B had acknowledged an entry, but C keeps that mark only in memory. That is
+part of the first gap, since a following C also gets a witness each second. A session that is shorter than a second sends none.
 
 B is [kept and reported](diverged_replica_rejoins.md) when it returns.
 

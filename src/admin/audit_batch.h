@@ -38,4 +38,15 @@ class AuditBatch {
   const std::string author_;
 };
 
+// Runs `change`, which has not started, and records `action` before and after it.
+template <typename T>
+Task<Result<T>> RunAudited(KeyValueStore& store, std::string action, Task<Result<T>> change) {
+  AuditBatch audit(store, std::vector(1, action));
+  co_await audit.RecordStart();
+  Result<T> result = co_await std::move(change);
+  const Status status = result ? Status() : std::unexpected(result.error());
+  co_await audit.RecordResult(status);
+  co_return result;
+}
+
 }  // namespace walbd

@@ -2,13 +2,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/audit.h"
+#include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
-#include "cli/status/visible_status.h"
 #include "cli/text_table.h"
-#include "cli/volume/grant_commands.h"
-#include "controller/attachment_admin.h"
 #include "gateway/export_name.h"
 
 namespace walbd {
@@ -29,23 +26,12 @@ std::string FormatNamedExport(const VolumeLayout& layout, const std::string& nam
       .Format();
 }
 
-// The grant follows the record, so that a refused attachment adds none.
 Status RunCreateAttachment(ClusterClient& client, const AttachmentArguments& arguments) {
   const CreateAttachmentCommand& attachment = arguments.attachment;
-  if (Status exists = CheckGatewayExists(client, attachment.gateway_name); !exists) return exists;
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.volume_name);
-  if (!volume) return std::unexpected(volume.error());
-  const VolumeLayout& layout = volume->record.layout;
-  if (layout.settings.is_importing) {
-    return MakeError(ErrorCode::kConflict, "volume {} is being imported", layout.name);
-  }
-  Status created = RunAudited(client,
-                              fmt::format("create attachment {} of volume {} at gateway {}",
-                                          attachment.name, layout.name, attachment.gateway_name),
-                              RunOwnershipCommand, layout, attachment);
-  if (!created) return created;
-  const Result<VolumeLayout> granted = GrantVolume(client, layout.name, attachment.gateway_name);
-  if (!granted) return std::unexpected(granted.error());
+  const Result<VolumeLayout> created =
+      client.Execute(CreateAttachmentOperation{arguments.volume_name, attachment});
+  if (!created) return std::unexpected(created.error());
+  const VolumeLayout& layout = *created;
   const std::string export_name =
       FormatNamedExport(layout, attachment.name, attachment.is_read_only);
   if (arguments.prints_json) {
@@ -63,11 +49,7 @@ Status RunCreateAttachment(ClusterClient& client, const AttachmentArguments& arg
 
 Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arguments) {
   const std::string& name = arguments.attachment.name;
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.volume_name);
-  if (!volume) return std::unexpected(volume.error());
-  Status deleted = RunAudited(
-      client, fmt::format("delete attachment {} of volume {}", name, arguments.volume_name),
-      RunOwnershipCommand, volume->record.layout, DeleteAttachmentCommand{name});
+  Status deleted = client.Execute(DeleteAttachmentOperation{arguments.volume_name, name});
   if (!deleted) return deleted;
   if (arguments.prints_json) {
     PrintJson({{"volume", arguments.volume_name}, {"name", name}});
@@ -80,11 +62,11 @@ Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arg
 Result<std::vector<VolumeStatus>> ListSelectedVolumes(ClusterClient& client,
                                                       const std::string& volume_name) {
   if (volume_name.empty()) {
-    Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+    Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
     if (!cluster) return std::unexpected(cluster.error());
     return std::move(cluster->volumes);
   }
-  Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, volume_name);
+  Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, volume_name);
   if (!volume) return std::unexpected(volume.error());
   return std::vector{std::move(*volume)};
 }

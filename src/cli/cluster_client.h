@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "admin/operations.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "config/config.h"
@@ -35,7 +36,11 @@ class ClusterClient {
   std::filesystem::path GetDirectory() const { return config_.path.parent_path(); }
   ClusterAccess GetAccess() { return {*metadata_, stores_, layout_key_}; }
 
-  // Runs an operation of controller/admin.h.
+  // Makes a change of admin/operations.h.
+  auto Execute(auto operation) {
+    return loop_->RunTask(ExecuteOperation(GetAccess(), std::move(operation)));
+  }
+  // Runs a function that takes a ClusterAccess, such as a query of controller/admin.h.
   template <typename Operation, typename... Arguments>
   auto Run(Operation operation, Arguments&&... arguments) {
     return loop_->RunTask(operation(GetAccess(), std::forward<Arguments>(arguments)...));

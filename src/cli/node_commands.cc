@@ -2,7 +2,6 @@
 
 #include "admin/node_admin.h"
 #include "admin/store_adoption.h"
-#include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "io/address.h"
@@ -77,7 +76,8 @@ std::string DescribeDrain(const DrainProgress& progress) {
 }
 
 Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  if (Status started = client.Run(StartDrain, names, arguments.is_forced); !started) return started;
+  if (Status started = client.Execute(StartDrainOperation{names, arguments.is_forced}); !started)
+    return started;
   const auto is_drained = [](const DrainProgress& progress) {
     return progress.remaining_replica_count == 0;
   };
@@ -113,23 +113,24 @@ Status PrintChange(const Status& status, const NodeArguments& arguments, const N
 }
 
 Status RunUndrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  return PrintChange(client.Run(CancelDrain, names), arguments, names, "No longer draining");
+  return PrintChange(client.Execute(CancelDrainOperation{names}), arguments, names,
+                     "No longer draining");
 }
 
 Status RunRemove(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  return PrintChange(client.Run(RemoveNodes, names), arguments, names, "Removed");
+  return PrintChange(client.Execute(RemoveNodesOperation{names}), arguments, names, "Removed");
 }
 
 Status RunMaintenanceStart(ClusterClient& client, const NodeArguments& arguments,
                            const NodeNames& names) {
   const Duration duration = std::chrono::seconds(arguments.maintenance_seconds);
-  return PrintChange(client.Run(StartMaintenance, names, duration), arguments, names,
+  return PrintChange(client.Execute(StartMaintenanceOperation{names, duration}), arguments, names,
                      fmt::format("In maintenance for {} s", arguments.maintenance_seconds));
 }
 
 Status RunMaintenanceEnd(ClusterClient& client, const NodeArguments& arguments,
                          const NodeNames& names) {
-  return PrintChange(client.Run(EndMaintenance, names), arguments, names,
+  return PrintChange(client.Execute(EndMaintenanceOperation{names}), arguments, names,
                      "No longer in maintenance");
 }
 
@@ -171,10 +172,7 @@ struct AdoptArguments {
 Status RunAdopt(ClusterClient& client, const AdoptArguments& arguments) {
   StoreAdoption adoption = arguments.adoption;
   adoption.store.store_id = ParseClusterId(arguments.store_id).value_or(0);
-  const std::string action =
-      fmt::format("adopt store {} on node {}{}", FormatId(adoption.store.store_id),
-                  adoption.node_name, adoption.is_forced ? " by force" : "");
-  Status adopted = RunAudited(client, action, AdoptStore, adoption);
+  Status adopted = client.Execute(AdoptStoreOperation{adoption});
   if (!adopted) return adopted;
   fmt::print("Store {} now belongs to {} at {}. Start that node.\n",
              FormatId(adoption.store.store_id), adoption.node_name, adoption.store.address);

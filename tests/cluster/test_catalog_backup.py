@@ -239,6 +239,29 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
         raise OutdatedReadError(first_character)
 
 
+@pytest.mark.xfail(raises=OutdatedReadError, strict=True,
+                   reason="journal/bugs/deleted_volume_returns.md")
+@pytest.mark.cluster_options(nodes=5)
+def test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore(cluster, directory):
+    def connect_to_volume():
+        return connect(cluster.run("volume", "uri", "disk").stdout.strip())
+
+    cluster.run("volume", "create", "disk", "--size", "1M")
+    info = json.loads(cluster.run("volume", "info", "disk", "--json").stdout)
+    absent_nodes = [replica["node"] for replica in info["replicas"][1:]]
+    with connect_to_volume() as handle:
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    back_up_etcd(cluster, directory / "backup")
+    cluster.stop(*absent_nodes)
+    cluster.run("volume", "delete", "disk", "--yes", "--force", "--ignore-unreachable")
+    cluster.run("volume", "create", "disk", "--size", "1M")
+    cluster.stop(*(f"node{index}" for index in range(5) if f"node{index}" not in absent_nodes))
+    restore_etcd(cluster, directory / "backup")
+    cluster.start(*absent_nodes)
+    with pytest.raises(nbd.Error), connect_to_volume() as handle:
+        raise OutdatedReadError(handle.pread(1, 0))
+
+
 @pytest.mark.parametrize("is_granted", [True, pytest.param(False, marks=pytest.mark.xfail(
     raises=OutdatedReadError, strict=True,
     reason="journal/bugs/known6a_restore_after_recovery.md"))])

@@ -288,6 +288,14 @@ def test_audit_log_says_who_did_what(cluster, create_volume):
     cluster.run("cluster", "issue", "admin", "alice", "--dir", cluster.directory)
     volume = create_volume(size=SIZE)
     commands = [
+        (["volume", "create", "other", "--size", "1M", "--count", "2"],
+         "create volumes other-0 to other-1 of 1048576 bytes"),
+        (["volume", "resize", "other-0", "--size", "2M"], "resize volume other-0 to 2097152 bytes"),
+        (["volume", "set", "other-0", "--iops", "10"], "change the settings of volume other-0"),
+        (["node", "maintenance", "start", "node0"], "start 3600 s of maintenance of node0"),
+        (["node", "maintenance", "end", "node0"], "end the maintenance of node0"),
+        (["node", "drain", "node0", "--force"], "force the drain of node0"),
+        (["node", "undrain", "node0"], "end the drain of node0"),
         (["volume", "attach", "volume0", "--to", "gateway0"],
          "grant volume volume0 to gateway gateway0"),
         (["volume", "takeover", "volume0", "--to", "gateway1", "--yes"],
@@ -302,7 +310,8 @@ def test_audit_log_says_who_did_what(cluster, create_volume):
         assert run_as(cluster, "alice", *arguments).returncode == 0, arguments
     assert run_as(cluster, "alice", "volume", "delete", "volume0", "--yes").returncode == 1
 
-    lines = cluster.run("cluster", "audit").stdout.splitlines()
+    first_line, *lines = cluster.run("cluster", "audit").stdout.splitlines()
+    assert first_line.endswith(f"): create volume volume0 of {SIZE} bytes")
     assert len(lines) == len(commands), lines
     for line, (_, action) in zip(lines, commands):
         assert f"Z admin alice ({getpass.getuser()}@{socket.gethostname()}" in line

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cli/audit.h"
+#include "admin/audit_batch.h"
 #include "config/certificate_files.h"
 #include "config/cluster_directory.h"
 #include "metadata/access_policy.h"

@@ -1,7 +1,6 @@
 #include "cli/cluster/reissuing.h"
 
 #include "cli/cluster/enrollment.h"
-#include "cli/volume/grant_commands.h"
 #include "config/certificate_files.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
@@ -66,7 +65,7 @@ Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string
       }
       if (!IsUsedByGateway(volume, gateway_name)) continue;
       const Result<VolumeLayout> layout =
-          GrantVolume(client, volume.record.layout.name, gateway_name);
+          client.Run(GrantVolume, volume.record.layout.name, gateway_name);
       if (!layout) return std::unexpected(layout.error());
       fmt::print("Granted volume {} to {}, which has it attached\n", layout->name, gateway_name);
     }

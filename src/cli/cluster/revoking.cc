@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "cli/audit.h"
+#include "admin/audit_batch.h"
 #include "cli/cluster/enrollment.h"
 #include "config/certificate_files.h"
 #include "controller/survey.h"
@@ -294,7 +294,7 @@ Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
   if (!list) return std::unexpected(list.error());
   const Result<GatewayCertificates> gateways = CollectGatewayCertificates(client);
   if (!gateways) return std::unexpected(gateways.error());
-  Status status = RunAudited(client, "remove gateway " + name, RemoveGateway, name);
+  Status status = client.Execute(RemoveGatewayOperation{name});
   std::vector<PeerIdentity> certificates;
   if (status) {
     certificates = ListUnusedCertificates(*gateways, *list, name);

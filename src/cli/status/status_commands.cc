@@ -1,9 +1,9 @@
+#include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/status/format_output.h"
 #include "cli/status/gateway_access_text.h"
 #include "cli/status/status_text.h"
-#include "cli/status/visible_status.h"
 
 namespace walbd {
 namespace {
@@ -14,7 +14,7 @@ struct StatusArguments {
 };
 
 Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
-  const Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+  const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
   const Result<FormatStatus> format =
       client.GetLoop().RunTask(ReadFormatStatus(client.GetAccess().metadata));
@@ -37,7 +37,7 @@ Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
 }
 
 Status ListNodes(ClusterClient& client, const StatusArguments& arguments) {
-  const Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+  const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
   PrintValue(cluster->nodes, arguments.prints_json, FormatNodeList);
   return {};

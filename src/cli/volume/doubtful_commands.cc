@@ -8,7 +8,6 @@
 #include <system_error>
 
 #include "admin/doubtful_copies.h"
-#include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
 #include "cli/volume/commands.h"
@@ -74,7 +73,7 @@ Status RunAcceptDoubtful(ClusterClient& client, const DoubtfulArguments& argumen
   const std::string action = fmt::format("accept {} doubtful blocks of volume {} from {}",
                                          copies->size(), arguments.name, arguments.node_name);
   Status status = Confirm(arguments.is_confirmed, action + ", which may be outdated");
-  if (status) status = RunAudited(client, action, AcceptDoubtfulCopies, *copies);
+  if (status) status = client.Execute(AcceptDoubtfulCopiesOperation{arguments.name, *copies});
   if (status) fmt::print("Accepted {} blocks. The other replicas now copy them\n", copies->size());
   return status;
 }

@@ -1,7 +1,7 @@
 #include <chrono>
 
+#include "admin/visible_status.h"
 #include "cli/cluster_command.h"
-#include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/image_conversion.h"
 #include "cli/volume/image_transfer.h"
@@ -100,13 +100,14 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   const TimePoint start_time = ReadClock();
   const Result<std::unique_ptr<ImageSource>> image = OpenImage(arguments);
   if (!image) return std::unexpected(image.error());
-  VolumeSpec spec{arguments.name, RoundUp((*image)->GetSize(), kBlockSize), {.is_importing = true}};
-  Status status = arguments.settings.ApplyTo(spec.settings);
-  if (status) status = DeleteIncompleteImport(client, spec.name, std::nullopt);
+  const CreateVolumeOperation volume{arguments.name, RoundUp((*image)->GetSize(), kBlockSize),
+                                     arguments.settings, /*is_importing=*/true};
+  Status status = arguments.settings.ValidateForNewVolume();
+  if (status) status = DeleteIncompleteImport(client, volume.name, std::nullopt);
   if (!status) return status;
 
   CatchInterruptions();
-  Result<VolumeLayout> layout = client.Run(CreateVolume, spec);
+  Result<VolumeLayout> layout = client.Execute(volume);
   if (!layout) return std::unexpected(layout.error());
   const Result<uint64_t> data_bytes = FillVolume(client, **image, *layout);
   if (data_bytes) {
@@ -115,7 +116,7 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
     });
     return {};
   }
-  status = DeleteIncompleteImport(client, spec.name, layout->volume_id);
+  status = DeleteIncompleteImport(client, volume.name, layout->volume_id);
   if (status) return std::unexpected(data_bytes.error());
   return MakeError(data_bytes.error().code, "{}; the incomplete volume could not be deleted: {}",
                    data_bytes.error().message, status.error().message);
@@ -134,7 +135,7 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout->name, handover->destination_name);
   }
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
+  const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   if (!HasQuorum(*volume, CanVote)) {
     fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);

@@ -1,15 +1,10 @@
-#include "cli/audit.h"
+#include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
-#include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/grant_commands.h"
 #include "cli/volume/settings_format.h"
 #include "cli/volume/settings_options.h"
-#include "controller/assessment.h"
-#include "controller/attachment_admin.h"
-#include "controller/grant_settlement.h"
-#include "controller/settings_update.h"
 
 namespace walbd {
 namespace {
@@ -32,28 +27,8 @@ Status PrintLayout(const Result<VolumeLayout>& layout, const SettingsArguments& 
 }
 
 Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
-  const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
-    const std::optional<std::string> owner = DescribeOwner(volume);
-    if (arguments.settings.is_read_only == true && !settings.is_read_only && owner) {
-      return MakeError(ErrorCode::kConflict,
-                       "volume {} is attached by {}, whose writes would fail; detach it first",
-                       arguments.name, *owner);
-    }
-    // A destination's client that has only read has neither a claim nor a record.
-    if (arguments.settings.is_read_only == true && !settings.is_read_only && settings.handover &&
-        !volume.ownership.HasCompletedHandover(settings)) {
-      return MakeError(
-          ErrorCode::kConflict,
-          "volume {0} is being handed over to {1}, which may have a client; run `walbd "
-          "volume handover end {0}` first",
-          arguments.name, settings.handover->destination_name);
-    }
-    return arguments.settings.ApplyTo(settings);
-  };
-  if (arguments.settings.is_read_only == true) {
-    if (Status waited = client.Run(WaitForReturningClient, arguments.name); !waited) return waited;
-  }
-  const Result<VolumeLayout> layout = client.Run(UpdateSettings, arguments.name, edit);
+  const Result<VolumeLayout> layout =
+      client.Execute(ChangeSettingsOperation{arguments.name, arguments.settings});
   if (!layout) return std::unexpected(layout.error());
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {}: {}", arguments.name,
@@ -61,14 +36,9 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
 }
 
 Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   return PrintLayout(
-      RunAudited(client,
-                 fmt::format("start {} handover of volume {} to gateway {}",
-                             arguments.is_unverified ? "an unverified" : "a", arguments.name,
-                             arguments.gateway_name),
-                 arguments.is_unverified ? StartUnverifiedHandover : StartHandover, arguments.name,
-                 arguments.gateway_name),
+      client.Execute(
+          StartHandoverOperation{arguments.name, arguments.gateway_name, arguments.is_unverified}),
       arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
@@ -76,55 +46,28 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  const Result<VolumeLayout> layout = RunAudited(
-      client, "end the handover of volume " + arguments.name, EndHandover, arguments.name);
+  const Result<VolumeLayout> layout = client.Execute(EndHandoverOperation{arguments.name});
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {} has no open handover", arguments.name));
 }
 
-// Fences only the clients of the failed host, because other hosts may share a read-only volume.
-Status EvacuateVolume(ClusterClient& client, const VolumeLayout& layout,
-                      const SettingsArguments& arguments) {
-  const std::string& name = layout.name;
-  Result<VolumeLayout> changed = RunAudited(
-      client, fmt::format("takeover of volume {} from gateway {}", name, arguments.source_name),
-      DetachVolume, name, DetachOptions{arguments.source_name, /*is_forced=*/true});
-  if (changed && layout.settings.IsHandoverDestination(arguments.source_name)) {
-    changed = RunAudited(client, "end the handover of volume " + name, EndHandover, name);
-  }
-  if (changed && !arguments.gateway_name.empty()) {
-    changed = GrantVolume(client, name, arguments.gateway_name);
-  }
-  return changed ? Status() : std::unexpected(changed.error());
-}
-
 Status RunEvacuation(ClusterClient& client, const SettingsArguments& arguments) {
   const std::string& source_name = arguments.source_name;
-  Status valid = ValidateName("gateway", source_name);
-  if (valid && !arguments.gateway_name.empty()) {
-    valid = CheckGatewayExists(client, arguments.gateway_name);
-  }
+  Status valid;
+  if (!arguments.gateway_name.empty())
+    valid = client.Run(CheckGatewayExists, arguments.gateway_name);
   if (!valid) return valid;
-  Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
-  if (!cluster) return std::unexpected(cluster.error());
-  // The holders of a volume without a quorum are unknown, so its failure is reported.
-  std::erase_if(cluster->volumes, [&](const VolumeStatus& volume) {
-    return !IsUsedByGateway(volume, source_name) && HasQuorum(volume, CanVote) &&
-           !std::ranges::binary_search(volume.record.layout.settings.granted_gateways, source_name);
-  });
-  valid = cluster->volumes.empty()
-              ? CheckGatewayExists(client, source_name)
-              : Confirm(arguments.is_confirmed,
-                        fmt::format("take {} volumes from gateway '{}', and fence its VMs for good",
-                                    cluster->volumes.size(), source_name));
+  const Result<std::vector<VolumeStatus>> volumes = client.Run(ListVolumesOfGateway, source_name);
+  if (!volumes) return std::unexpected(volumes.error());
+  valid = Confirm(arguments.is_confirmed || volumes->empty(),
+                  fmt::format("take {} volumes from gateway '{}', and fence its VMs for good",
+                              volumes->size(), source_name));
   if (!valid) return valid;
   std::vector<std::string> names;
-  for (const VolumeStatus& volume : cluster->volumes) {
+  for (const VolumeStatus& volume : *volumes) {
     const VolumeLayout& layout = volume.record.layout;
     const Status evacuated =
-        HasQuorum(volume, CanVote)
-            ? EvacuateVolume(client, layout, arguments)
-            : MakeError(ErrorCode::kUnavailable, "its clients are unknown: {}", volume.problem);
+        client.Execute(EvacuateVolumeOperation{volume, source_name, arguments.gateway_name});
     if (evacuated) {
       names.push_back(layout.name);
     } else {
@@ -135,30 +78,29 @@ Status RunEvacuation(ClusterClient& client, const SettingsArguments& arguments) 
     PrintJson({{"volumes", names}});
   } else {
     for (const std::string& name : names) fmt::print("Took volume {} from {}\n", name, source_name);
-    if (cluster->volumes.empty()) fmt::print("Gateway {} has no volume\n", source_name);
+    if (volumes->empty()) fmt::print("Gateway {} has no volume\n", source_name);
   }
-  if (names.size() == cluster->volumes.size()) return {};
+  if (names.size() == volumes->size()) return {};
   return MakeError(ErrorCode::kUnavailable,
                    "{} of {} volumes were not taken; run the command again",
-                   cluster->volumes.size() - names.size(), cluster->volumes.size());
+                   volumes->size() - names.size(), volumes->size());
 }
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
   if (!arguments.source_name.empty()) return RunEvacuation(client, arguments);
-  if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
+  if (Status exists = client.Run(CheckGatewayExists, arguments.gateway_name); !exists)
+    return exists;
+  const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   Status confirmed =
       Confirm(arguments.is_confirmed,
               fmt::format("take volume '{}' from {} and drop its unacknowledged writes",
                           arguments.name, DescribeOwner(*volume).value_or("its last owner")));
   if (!confirmed) return confirmed;
-  const Result<VolumeLayout> layout = RunAudited(
-      client,
-      fmt::format("takeover of volume {} for gateway {}", arguments.name, arguments.gateway_name),
-      TakeOverVolume, arguments.name, arguments.gateway_name);
+  const Result<VolumeLayout> layout =
+      client.Execute(TakeOverVolumeOperation{arguments.name, arguments.gateway_name});
   if (!layout) return std::unexpected(layout.error());
-  const Result<VolumeStatus> result = GetVisibleVolumeStatus(client, arguments.name);
+  const Result<VolumeStatus> result = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (result && result->ownership.HasHolders()) {
     fmt::print(stderr,
                "note: {} keeps the volume, because it is at the destination and has missed no "

@@ -3,27 +3,20 @@
 #include <algorithm>
 
 #include "admin/replica_discard.h"
-#include "cli/audit.h"
+#include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
 #include "cli/status/catalog_problems.h"
 #include "cli/status/status_text.h"
-#include "cli/status/visible_status.h"
 #include "cli/volume/attach_command.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/progress_bar.h"
 #include "cli/volume/settings_options.h"
 #include "controller/assessment.h"
-#include "io/concurrency.h"
 
 namespace walbd {
 namespace {
-
-constexpr uint32_t kMaxCreateCount = 100'000;
-constexpr size_t kMaxConcurrentDeletions = 64;
-// A gateway releases a volume shortly after its last connection closes.
-constexpr Duration kDetachTimeout = 1s;
 
 struct VolumeArguments {
   std::string name;
@@ -44,14 +37,12 @@ struct VolumeArguments {
 };
 
 Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments,
-                         const VolumeSettings& settings) {
-  std::vector<VolumeSpec> specs(arguments.count);
-  for (size_t index = 0; index < specs.size(); ++index) {
-    specs[index] = {fmt::format("{}-{}", arguments.name, index), arguments.size_bytes, settings};
-  }
+                         const CreateVolumeOperation& volume) {
+  auto results = client.Execute(CreateVolumeSeriesOperation{volume, arguments.count});
+  if (!results) return std::unexpected(results.error());
   std::vector<VolumeLayout> layouts;
   std::optional<Error> first_error;
-  for (Result<VolumeLayout>& layout : client.Run(CreateVolumes, std::move(specs))) {
+  for (Result<VolumeLayout>& layout : *results) {
     if (layout) {
       layouts.push_back(std::move(*layout));
     } else if (!first_error) {
@@ -77,47 +68,29 @@ Status PrintChangedLayout(const Result<VolumeLayout>& layout, const VolumeArgume
 }
 
 Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
-  VolumeSpec spec = {arguments.name, arguments.size_bytes};
-  if (Status applied = arguments.settings.ApplyTo(spec.settings); !applied) return applied;
-  if (arguments.count != 0) return CreateManyVolumes(client, arguments, spec.settings);
-  return PrintChangedLayout(client.Run(CreateVolume, spec), arguments, "Created");
+  const CreateVolumeOperation volume{arguments.name, arguments.size_bytes, arguments.settings};
+  if (arguments.count != 0) return CreateManyVolumes(client, arguments, volume);
+  return PrintChangedLayout(client.Execute(volume), arguments, "Created");
 }
 
 Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
-  return PrintChangedLayout(client.Run(ResizeVolume, arguments.name, arguments.size_bytes),
-                            arguments, "Resized");
+  return PrintChangedLayout(
+      client.Execute(ResizeVolumeOperation{arguments.name, arguments.size_bytes}), arguments,
+      "Resized");
 }
 
 Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+  const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
   PrintValue(cluster->volumes, arguments.prints_json, FormatVolumeList);
   return {};
 }
 
 Status RunInfo(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
+  const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   PrintValue(*volume, arguments.prints_json, FormatVolumeDetails);
   return {};
-}
-
-// Fails if any of the volumes does not exist.
-Result<std::vector<VolumeLayout>> FindLayouts(ClusterClient& client,
-                                              std::vector<std::string> names) {
-  std::ranges::sort(names);
-  names.erase(std::ranges::unique(names).begin(), names.end());
-  Catalog catalog(client.GetAccess().metadata);
-  std::vector<Result<VolumeRecord>> records(names.size());
-  client.GetLoop().RunTask(RunConcurrently(
-      client.GetLoop(), names.size(), kMaxConcurrentDeletions,
-      [&](size_t index) { return AssignResult(catalog.GetVolume(names[index]), records[index]); }));
-  std::vector<VolumeLayout> layouts;
-  for (Result<VolumeRecord>& record : records) {
-    if (!record) return std::unexpected(record.error());
-    layouts.push_back(std::move(record->layout));
-  }
-  return layouts;
 }
 
 std::string DescribeDeletion(const std::vector<VolumeLayout>& layouts) {
@@ -129,17 +102,6 @@ std::string DescribeDeletion(const std::vector<VolumeLayout>& layouts) {
   }
   return fmt::format("delete these {} volumes ({}) and their data", layouts.size(),
                      FormatSize(size_bytes));
-}
-
-std::vector<std::string> ListDeletionActions(const std::vector<VolumeLayout>& layouts,
-                                             bool is_forced) {
-  std::vector<std::string> actions;
-  actions.reserve(layouts.size());
-  for (const VolumeLayout& layout : layouts) {
-    actions.push_back(fmt::format("delete volume {} (id {}){}", layout.name,
-                                  FormatId(layout.volume_id), is_forced ? " by force" : ""));
-  }
-  return actions;
 }
 
 // If etcd does not answer, every deletion counts as pending.
@@ -163,24 +125,13 @@ void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>&
 }
 
 Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<std::vector<VolumeLayout>> layouts = FindLayouts(client, arguments.names);
+  const Result<std::vector<VolumeLayout>> layouts = client.Run(FindLayouts, arguments.names);
   if (!layouts) return std::unexpected(layouts.error());
   if (Status confirmed = Confirm(arguments.is_confirmed, DescribeDeletion(*layouts)); !confirmed) {
     return confirmed;
   }
-  AuditBatch audit(client.GetAccess().metadata, ListDeletionActions(*layouts, arguments.is_forced));
-  client.GetLoop().RunTask(audit.RecordStart());
-  std::vector<Status> results(layouts->size());
-  client.GetLoop().RunTask(
-      RunConcurrently(client.GetLoop(), results.size(), kMaxConcurrentDeletions, [&](size_t index) {
-        const VolumeLayout& layout = (*layouts)[index];
-        const DeleteOptions options{.volume_id = layout.volume_id,
-                                    .ignores_unreachable = arguments.ignores_unreachable,
-                                    .is_forced = arguments.is_forced,
-                                    .detach_timeout = kDetachTimeout};
-        return AssignResult(DeleteVolume(client.GetAccess(), layout.name, options), results[index]);
-      }));
-  client.GetLoop().RunTask(audit.RecordResults(results));
+  const std::vector<Status> results = client.Execute(
+      DeleteVolumesOperation{*layouts, arguments.ignores_unreachable, arguments.is_forced});
   std::vector<VolumeLayout> deleted_layouts;
   Status status;
   for (size_t index = 0; index < results.size(); ++index) {
@@ -222,7 +173,7 @@ std::string FormatVerifyReport(const VerifyReport& report) {
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
   // VerifyVolume would wait silently for a node that is down.
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
+  const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   for (const MemberStatus& member : volume->members) {
     const MemberRole role = member.member.role;
@@ -256,11 +207,9 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   Status status = Confirm(arguments.is_confirmed,
                           fmt::format("recover volume '{}' with this loss", arguments.name));
   if (!status) return status;
-  const std::string action = fmt::format("force-recover volume {} from its replica at {}",
-                                         arguments.name, plan->survivor.store.address);
   options.unix_time = std::chrono::floor<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());
-  return PrintChangedLayout(RunAudited(client, action, ForceRecovery, *plan, options), arguments,
+  return PrintChangedLayout(client.Execute(ForceRecoveryOperation{*plan, options}), arguments,
                             "Started recovery of");
 }
 
@@ -272,7 +221,7 @@ Status RunDiscardKept(ClusterClient& client, const VolumeArguments& arguments) {
   }
   std::fflush(stdout);
   Status status = Confirm(arguments.is_confirmed, "discard these replicas and their data");
-  if (status) status = client.Run(DiscardKeptReplicas, *replicas);
+  if (status) status = client.Execute(DiscardKeptReplicasOperation{arguments.name, *replicas});
   if (status) fmt::print("Discarded. The controller deletes them when the volume is healthy\n");
   return status;
 }
@@ -328,7 +277,7 @@ void AddVolumeCommands(CommandLine& command_line) {
     command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
   }
   create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
-      ->check(CLI::Range(1U, kMaxCreateCount));
+      ->check(CLI::Range(1U, CreateVolumeSeriesOperation::kMaxCount));
   arguments->settings.AddTo(create);
   remove.add_flag("--force", arguments->is_forced,
                   "Delete even if it is attached. Its client loses the disk");

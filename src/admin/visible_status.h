@@ -6,12 +6,12 @@
 #include <string>
 
 #include "base/result.h"
-#include "cli/cluster_client.h"
+#include "controller/admin.h"
 
 namespace walbd {
 
-Result<ClusterStatus> GetVisibleClusterStatus(ClusterClient& client);
+Task<Result<ClusterStatus>> GetVisibleClusterStatus(ClusterAccess cluster);
 // Fails with kPermissionDenied for a hidden volume.
-Result<VolumeStatus> GetVisibleVolumeStatus(ClusterClient& client, const std::string& name);
+Task<Result<VolumeStatus>> GetVisibleVolumeStatus(ClusterAccess cluster, std::string name);
 
 }  // namespace walbd
