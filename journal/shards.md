@@ -27,7 +27,7 @@ A first attach therefore costs a second handshake, unless the replica is in shar
 
 One router on shard 0 has the only directory. A map under a mutex would save a hop for rare requests, but a lookup could then be outdated by
 the time that its request arrives. With one sender, the order of the posts is the proof: a request finds its replica, and a status that asks all shards at
-once misses only the one replica that is moving, which the router adds. That matters, because an omitted replica looks lost to the controller,
+once misses only the replicas that are moving, which the router adds. That matters, because an omitted replica looks lost to the controller,
 and a deletion of an unknown replica succeeds.
 
 The simulator runs this code with a loop for each thread (`walbd_sim --shards`). `EventLoop::Post`, `EventLoop::MoveStream` and `Device::Share`
@@ -38,8 +38,15 @@ are all that it had to learn.
 A move destroys the `Replica` and creates it again in the other shard, as a restart of its store would. Carrying the object over would keep its
 claim, but its timers, tasks and connection all belong to one loop. The reservation that follows a restart protects the claim instead.
 
-All three stores of a volume see the same load, and would move the same replica at the same moment, which stops its client. So each move waits for
-a random time, and a replica stays if its writer's marks show that a peer has stopped acknowledging.
+All three stores of a volume see the same load, and would move the same replica at the same moment, which stops its client. A replica therefore stays if its
+writer's marks show that a peer has stopped acknowledging. That leaves the moves that start within 20 ms of each other, so the members also take turns by the clock.
+
+The first version moved one replica at a time, each after a random delay. A move took 70 to 530 ms on a saturated shard, not the expected few, because
+each step of its checkpoints waits for a whole iteration of that loop. After a split, 200 replicas left shard 0 at three a second. The moves of one plan now run together.
+Thirteen then took 0.5 s in all, on cores that compilers also used; that run moved 23 replicas in its last four seconds. On an idle machine it was not measured.
+
+In a closed loop the balancer stops early. A few replicas that have a thread to themselves keep it busy, so it takes no more, and those that remain in
+shard 0 have a higher latency. With the first version, four threads were busy within 3 s, but the p99 stayed at 8 ms beside a median of 0.1 ms.
 
 The balancer divides a thread's utilization among its replicas by their request counts. It ignores request sizes, and that a thread batches less
 after it has given load away. The next report corrects both.
@@ -68,6 +75,25 @@ replica write is missed.
 
 One volume did not get faster. Against one node alone, at depth 256 on a busy machine, it gave 209/193/128/196 thousand writes/s on one core.
 Commit f941ddae gave 118/112 when its pool stayed on one thread, and 215/254 on three.
+
+### Idle cost
+
+A client thread needs one connection for each shard in which it has a session. With one volume a host, as in the fleet load, that is one connection
+as before. A first attach adds one to shard 0 for 10 s.
+
+One node with 200 attached volumes, each on its own connection, and one write a second in all. Two runs on a heavily loaded 32-core VM:
+
+| Shards | Sockets after the attaches | Later | Wakeups/s | CPU, ms/s |
+|--:|--:|--:|--:|--:|
+| 1 | 204 | 203 | 34/34 | 6.0/7.6 |
+| 8 | 379 | 203 | 99/103 | 17.5/15.0 |
+
+The connections and heartbeats are the same, but **the idle CPU time is not within that of one shard**. Two client threads send their heartbeats in
+bursts, which one thread handles in one wakeup. Each shard also has 2.5 timer wakeups a second: its heartbeats, the check for a pause, and the watchdog.
+
+`bench/fleet --nodes 600` was not run. Its journals of 8 MiB allow one shard, so it would show no change. With eight shards, its 64 gateway loops, which
+have three replicas on each store, would hold about 99,000 connections in place of 38,400 (computed). Moving a replica that has no data to the shard of
+its gateway's connection, at the first attach, would remove those.
 
 ## Left
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <type_traits>
 #include <utility>
 
 #include "base/task.h"
@@ -39,12 +38,13 @@ class LoopHandle {
     });
   }
 
-  // Starts the task `function(object)` on the object's loop, in `object.GetTasks()`, and returns
-  // its result to `caller`, which is the calling thread's loop. The future never becomes ready if
-  // that task is cancelled. Destroying the future does not cancel the task.
+  // Calls `function(object)` on the object's loop, and returns its result to `caller`, which is the
+  // calling thread's loop. If that result is a Task, it runs in `object.GetTasks()`, and the future
+  // gets its value, or never becomes ready if it is cancelled. Destroying the future cancels
+  // nothing.
   template <typename Function>
   auto Call(EventLoop& caller, Function function) const {
-    using Value = decltype(std::declval<std::invoke_result_t<Function&, T&>>().await_resume());
+    using Value = decltype(ToTask(function, std::declval<T&>()).await_resume());
     Future<typename TaskResult<Value>::value_type> future;
     Post([&caller, function = std::move(function),
           done = future.MakeCallback()](T& object) mutable {
@@ -54,10 +54,22 @@ class LoopHandle {
   }
 
  private:
+  template <typename Value>
+  static Task<Value> ReturnValue(Value value) {
+    co_return value;
+  }
+  static auto ToTask(auto& function, T& object) {
+    if constexpr (requires { function(object).await_resume(); }) {
+      return function(object);
+    } else {
+      return ReturnValue(function(object));
+    }
+  }
+
   template <typename Value, typename Function, typename Done>
   static Task<> RunCall(T& object, Function function, EventLoop& caller, Done done) {
     TaskResult<Value> result;
-    co_await StoreResult(function(object), result);
+    co_await StoreResult(ToTask(function, object), result);
     caller.Post(
         [done = std::move(done), value = std::move(*result)]() mutable { done(std::move(value)); });
   }

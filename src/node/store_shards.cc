@@ -64,10 +64,8 @@ Task<Status> StoreShards::OpenShards(std::unique_ptr<Device> device,
   // The shards wait for each other, so none starts before all have a device.
   if (used_host_count_ > 0) {
     const DeviceFactory create_device = device->Share();
-    Task<Status> creation =
-        AwaitStatuses(CallHosts([create_device](ShardHost& host) -> Task<Status> {
-          co_return host.CreateDevice(create_device);
-        }));
+    Task<Status> creation = AwaitStatuses(
+        CallHosts([create_device](ShardHost& host) { return host.CreateDevice(create_device); }));
     const Status created = co_await std::move(creation);
     if (!created) co_return created;
     // Only the factory's devices write concurrently on every file system.
@@ -101,9 +99,7 @@ Task<Status> StoreShards::StartServer(ReplicaOptions options) {
   options.merge_certificates = nullptr;
   options.witness = nullptr;
   auto futures = CallHosts([options, run = server_->GetRun(), handle = router->GetHandle()](
-                               ShardHost& host) -> Task<Result<ShardDescription>> {
-    co_return host.StartServer(options, run, handle);
-  });
+                               ShardHost& host) { return host.StartServer(options, run, handle); });
   for (auto& future : futures) {
     const Result<ShardDescription> shard = co_await future;
     if (!shard) co_return std::unexpected(shard.error());
@@ -153,8 +149,7 @@ Task<> StoreShards::MarkAllReplicasUnverified() {
 }
 
 Task<uint64_t> StoreShards::SumReplicaIds() {
-  auto futures = CallHosts(
-      [](ShardHost& host) -> Task<uint64_t> { co_return SumShardReplicaIds(host.GetStore()); });
+  auto futures = CallHosts([](ShardHost& host) { return SumShardReplicaIds(host.GetStore()); });
   uint64_t sum = SumShardReplicaIds(*first_shard_);
   for (auto& future : futures) sum += co_await future;
   co_return sum;

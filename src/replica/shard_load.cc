@@ -12,6 +12,16 @@ uint64_t CountRequests(const Replica& replica) {
 
 }  // namespace
 
+bool IsTurnToMove(const VolumeLayout& layout, uint64_t replica_id, Duration unix_time) {
+  constexpr uint64_t kTurnMs = 1000;
+  const uint64_t cycle_ms = kTurnMs * layout.members.size();
+  // The volume id spreads the turns of one store's replicas over the cycle.
+  const uint64_t phase_ms =
+      (static_cast<uint64_t>(unix_time / 1ms) + layout.volume_id % cycle_ms) % cycle_ms;
+  return layout.members[phase_ms / kTurnMs].replica_id == replica_id &&
+         phase_ms % kTurnMs < kTurnMs / 2;
+}
+
 ShardLoadMeter::ShardLoadMeter(EventLoop& loop, const ReplicaMap& replicas,
                                Callback<ShardLoad> on_report)
     : loop_(loop),
@@ -34,9 +44,11 @@ void ShardLoadMeter::Report() {
     const auto replica = replicas_.find(id);
     if (replica == replicas_.end()) continue;
     const uint64_t count = CountRequests(*replica->second);
-    if (count > start_count)
-      load.replicas.push_back({id, count - start_count, replica->second->IsMovable(),
-                               replica->second->GetCore().log.GetAllocatedBytes()});
+    if (count <= start_count) continue;
+    const ReplicaCore& core = replica->second->GetCore();
+    const bool is_movable =
+        replica->second->IsMovable() && IsTurnToMove(core.metadata.layout, id, loop_.GetUnixTime());
+    load.replicas.push_back({id, count - start_count, is_movable, core.log.GetAllocatedBytes()});
   }
   on_report_(std::move(load));
 }

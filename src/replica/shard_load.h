@@ -25,6 +25,11 @@ struct ShardLoad {
   std::vector<ReplicaLoad> replicas;  // Those that had requests.
 };
 
+// The stores of a volume see the same load, and its client waits if two of them move their replicas
+// at once. So the members of `layout` take turns by the clock: each may start a move for half a
+// second, and none may in the half second that follows.
+bool IsTurnToMove(const VolumeLayout& layout, uint64_t replica_id, Duration unix_time);
+
 // Reports a shard's load once every ShardLoad::kInterval, for as long as the shard has requests.
 class ShardLoadMeter {
  public:

@@ -73,8 +73,8 @@ void ShardRouter::Route(ForwardedRequest request) {
 }
 
 void ShardRouter::RouteToReplica(uint64_t replica_id, ForwardedRequest request) {
-  if (IsMoving(replica_id)) {
-    move_->waiters.emplace_back([this, replica_id, request = std::move(request)]() mutable {
+  if (const auto move = moves_.find(replica_id); move != moves_.end()) {
+    move->second->waiters.emplace_back([this, replica_id, request = std::move(request)]() mutable {
       RouteToReplica(replica_id, std::move(request));
     });
     return;
@@ -133,8 +133,8 @@ uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
 }
 
 void ShardRouter::Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done) {
-  if (IsMoving(replica_id)) {
-    move_->waiters.emplace_back([this, replica_id, done = std::move(done)]() mutable {
+  if (const auto move = moves_.find(replica_id); move != moves_.end()) {
+    move->second->waiters.emplace_back([this, replica_id, done = std::move(done)]() mutable {
       Locate(replica_id, std::move(done));
     });
     return;
@@ -144,7 +144,7 @@ void ShardRouter::Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> d
 }
 
 void ShardRouter::MarkAllReplicasSuspect() {
-  if (move_) move_->is_suspect = true;
+  for (const auto& [replica_id, move] : moves_) move->is_suspect = true;
   for (const Shard& shard : shards_)
     shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllSuspect(); });
 }
@@ -164,7 +164,7 @@ Future<Message> ShardRouter::Execute(size_t shard_index, ForwardedRequest reques
 // source reports the release before it answers.
 template <typename Request>
 Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
-  const std::shared_ptr<const Move> move = move_;
+  const auto moves = moves_;
   std::vector<Future<Message>> futures;
   futures.reserve(shards_.size());
   for (size_t index = 0; index < shards_.size(); ++index) {
@@ -179,7 +179,9 @@ Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
   const Request& request = std::get<Request>(forwarded.message);
   typename Request::Reply merged = MergeShardReplies(request, std::move(replies));
   if constexpr (std::same_as<Request, GetStatusRequest>) {
-    if (move && move->replica) AddMovingReplica(*move->replica, request, forwarded.peer, merged);
+    for (const auto& [replica_id, move] : moves) {
+      if (move->replica) AddMovingReplica(*move->replica, request, forwarded.peer, merged);
+    }
   }
   forwarded.on_reply(std::move(merged));
 }

@@ -43,8 +43,7 @@ class ShardRouter {
   void MarkAllReplicasSuspect();
   void OnLoadReport(uint8_t shard_index, ShardLoad load);
   // Skips the moves of replicas that are unknown or busy. It does nothing during earlier moves.
-  // Each move first waits for a random time of up to `max_delay`.
-  void StartMoves(std::vector<ShardMove> moves, Duration max_delay = {});
+  void StartMoves(const std::vector<ShardMove>& moves);
 
   const LoopHandle<ShardServer>& GetShard(size_t index) const { return shards_[index].server; }
   std::vector<uint64_t> ListReplicaIds() const;
@@ -74,7 +73,6 @@ class ShardRouter {
     std::vector<Callback<>> waiters;
   };
 
-  bool IsMoving(uint64_t replica_id) const { return move_ && move_->replica_id == replica_id; }
   void RouteToReplica(uint64_t replica_id, ForwardedRequest request);
   uint8_t SelectShard(uint64_t volume_id) const;
   void AddLocation(uint64_t replica_id, Location location);
@@ -82,7 +80,7 @@ class ShardRouter {
   Future<Message> Execute(size_t shard_index, ForwardedRequest request);
   template <typename Request>
   Task<> Gather(ForwardedRequest forwarded);
-  Task<> RunMoves(std::vector<ShardMove> moves, Duration max_delay);
+  Task<> RunMove(uint64_t replica_id, uint8_t source_index, uint8_t target_index);
   // Returns the shard that has the replica afterwards.
   Task<uint8_t> MoveReplica(Move& move, uint8_t source_index, uint8_t target_index);
 
@@ -91,8 +89,8 @@ class ShardRouter {
   std::vector<Shard> shards_;
   absl::btree_map<uint64_t, Location> locations_;  // By replica id.
   ShardBalancer balancer_;
-  std::shared_ptr<Move> move_;  // Null unless a replica is moving.
-  TaskGroup move_task_;
+  absl::btree_map<uint64_t, std::shared_ptr<Move>> moves_;  // In progress, by replica id.
+  size_t moved_count_ = 0;                                  // Since `moves_` was last empty.
   TaskGroup tasks_;
   LoopHandle<ShardRouter>::Owner handle_{loop_, *this};
 };

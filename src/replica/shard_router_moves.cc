@@ -7,46 +7,39 @@
 #include "replica/shard_router.h"
 
 namespace walbd {
-namespace {
-
-// The stores of a volume see the same load, and plan the same moves at the same time. Its client
-// waits only if two of them overlap, and a store that comes second then skips its move.
-constexpr Duration kMaxMoveDelay = 50ms;
-
-}  // namespace
 
 void ShardRouter::OnLoadReport(uint8_t shard_index, ShardLoad load) {
-  StartMoves(balancer_.OnLoadReport(shard_index, std::move(load), loop_.GetTime()), kMaxMoveDelay);
+  StartMoves(balancer_.OnLoadReport(shard_index, std::move(load), loop_.GetTime()));
 }
 
-void ShardRouter::StartMoves(std::vector<ShardMove> moves, Duration max_delay) {
-  if (!moves.empty() && move_task_.GetTaskCount() == 0)
-    move_task_.Spawn(RunMoves(std::move(moves), max_delay));
-}
-
-Task<> ShardRouter::RunMoves(std::vector<ShardMove> moves, Duration max_delay) {
-  size_t moved_count = 0;
+// Concurrent moves share their checkpoints, each of which takes many iterations of a busy loop.
+void ShardRouter::StartMoves(const std::vector<ShardMove>& moves) {
+  if (!moves_.empty()) return;
   for (const auto [replica_id, target_index] : moves) {
-    if (max_delay > Duration::zero())
-      co_await Sleep(loop_, Duration(loop_.GenerateRandom() % max_delay.count()));
     const auto location = locations_.find(replica_id);
-    if (location == locations_.end() || location->second.pending_change_count > 0 ||
-        location->second.shard_index == target_index || shards_[target_index].IsFull()) {
-      continue;
+    if (location != locations_.end() && location->second.pending_change_count == 0 &&
+        location->second.shard_index != target_index && !shards_[target_index].IsFull() &&
+        !moves_.contains(replica_id)) {
+      tasks_.Spawn(RunMove(replica_id, location->second.shard_index, target_index));
     }
-    const uint8_t source_index = location->second.shard_index;
-    move_ = std::make_shared<Move>();
-    move_->replica_id = replica_id;
-    const uint8_t final_index = co_await MoveReplica(*move_, source_index, target_index);
-    locations_.at(replica_id).shard_index = final_index;
-    --shards_[source_index].replica_count;
-    ++shards_[final_index].replica_count;
-    moved_count += final_index == source_index ? 0 : 1;
-    std::vector<Callback<>> waiters = std::move(std::exchange(move_, nullptr)->waiters);
-    for (Callback<>& waiter : waiters) waiter();
   }
+}
+
+Task<> ShardRouter::RunMove(uint64_t replica_id, uint8_t source_index, uint8_t target_index) {
+  const auto move = std::make_shared<Move>();
+  move->replica_id = replica_id;
+  moves_.emplace(replica_id, move);
+  ++shards_[target_index].replica_count;
+  const uint8_t final_index = co_await MoveReplica(*move, source_index, target_index);
+  const bool has_moved = final_index == target_index;
+  --shards_[has_moved ? source_index : target_index].replica_count;
+  moved_count_ += has_moved ? 1 : 0;
+  locations_.at(replica_id).shard_index = final_index;
+  moves_.erase(replica_id);
+  for (Callback<>& waiter : std::exchange(move->waiters, {})) waiter();
+  if (!moves_.empty() || moved_count_ == 0) co_return;
   balancer_.OnMovesFinished();
-  if (moved_count > 0) spdlog::info("moved {} replicas from a busy shard to others", moved_count);
+  spdlog::info("moved {} replicas from a busy shard to others", std::exchange(moved_count_, 0));
 }
 
 Task<uint8_t> ShardRouter::MoveReplica(Move& move, uint8_t source_index, uint8_t target_index) {
@@ -54,10 +47,9 @@ Task<uint8_t> ShardRouter::MoveReplica(Move& move, uint8_t source_index, uint8_t
   const LoopHandle<ShardServer>& target = GetShard(target_index);
   const TimePoint start_time = loop_.GetTime();
 
-  auto released = source.Call(
-      loop_, [id = move.replica_id](ShardServer& server) -> Task<std::optional<ReleasedReplica>> {
-        co_return server.GetReplicas().ReleaseReplica(id);
-      });
+  auto released = source.Call(loop_, [id = move.replica_id](ShardServer& server) {
+    return server.GetReplicas().ReleaseReplica(id);
+  });
   move.replica = co_await released;
   if (!move.replica) co_return source_index;
   const uint64_t log_id = move.replica->log_id;

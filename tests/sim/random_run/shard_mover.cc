@@ -14,9 +14,12 @@ Task<> MoveReplicasBetweenShards(Cluster& cluster) {
     if (router == nullptr) continue;
     const std::vector<uint64_t> replica_ids = router->ListReplicaIds();
     if (replica_ids.empty()) continue;
-    const ShardMove move{random.ChooseElement(replica_ids),
-                         static_cast<uint8_t>(random.GenerateBelow(router->GetShardCount()))};
-    router->GetHandle().Post([move](ShardRouter& target) { target.StartMoves({move}); });
+    std::vector<ShardMove> moves(random.GenerateBetween(1, 4));
+    for (ShardMove& move : moves) {
+      move = {random.ChooseElement(replica_ids),
+              static_cast<uint8_t>(random.GenerateBelow(router->GetShardCount()))};
+    }
+    router->GetHandle().Post([moves](ShardRouter& target) { target.StartMoves(moves); });
   }
 }
 

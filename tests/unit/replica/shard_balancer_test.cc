@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 namespace walbd {
 namespace {
 
@@ -72,6 +74,21 @@ TEST_F(ShardBalancerTest, ShardWithoutRecentReportsIsIdle) {
   Report(MakeLoad(1, {100}));
   EXPECT_EQ(balancer_.GetUtilization(0, now_), 1);
   EXPECT_EQ(balancer_.GetUtilization(0, now_ + 1s), 0);
+}
+
+TEST(MoveTurnTest, MembersTakeTurnsThatAreHalfASecondApart) {
+  const VolumeLayout layout{.volume_id = UINT64_MAX,
+                            .members = {{.replica_id = 0}, {.replica_id = 1}, {.replica_id = 2}}};
+  std::array<int, 3> turn_counts{};
+  for (Duration time = 1h; time < 1h + 3s; time += 10ms) {
+    for (uint64_t id = 0; id < 3; ++id) {
+      if (!IsTurnToMove(layout, id, time)) continue;
+      ++turn_counts.at(id);
+      for (Duration offset = -500ms; offset <= 500ms; offset += 10ms)
+        ASSERT_FALSE(IsTurnToMove(layout, (id + 1) % 3, time + offset));
+    }
+  }
+  EXPECT_THAT(turn_counts, testing::Each(50));
 }
 
 }  // namespace
