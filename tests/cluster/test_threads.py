@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness.cluster import JOURNAL_SIZE, MIB, SHARDED_NODE_SETTINGS
+from harness.cluster import JOURNAL_SIZE, MIB, NODES, SHARDED_NODE_SETTINGS
 
 VOLUME_COUNT = 8
 
@@ -61,3 +61,22 @@ def test_replicas_leave_the_first_shard_of_a_split_store_under_load(cluster, cre
         volume.history.stop_loads()
     for volume in volumes:
         volume.check_promises()
+
+
+@pytest.mark.threads
+def test_stores_get_their_shards_under_load_after_the_format_switch(new_cluster, create_volume):
+    cluster = new_cluster
+    cluster.configure(**SHARDED_NODE_SETTINGS)
+    for name in ("", *NODES, "gateway0", "controller0"):
+        with cluster.edit_config(name) as config:
+            config["cluster"]["initial_format_version"] = 3
+    cluster.start_all()
+    volume = create_volume()
+    load = volume.start_load(depth=1)
+    for node in NODES:
+        cluster.wait_until(lambda node=node: "in 4 shards" in cluster.read_log(node),
+                           f"{node} has been split")
+        assert "restarts to get its shards" in cluster.read_log(node)
+    load.wait_for_writes(MIB)
+    load.stop()
+    volume.check_promises()
