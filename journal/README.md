@@ -94,6 +94,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [How connections reach a volume's thread](gateway-threads.md)
 - [Several threads for one device](device-threads.md)
 - [When loops share a thread](thread-pool.md)
+- [The gateway's cost for each request](gateway-write-path.md)
 - [What limits a store on tmpfs](copy-limit.md)
 - [What the correctness fixes after release 0.2 cost](cost-of-fixes.md)
 - [The first runs on separate machines](separate-machines.md)

@@ -25,3 +25,5 @@ outstanding, since it may need them to admit more. The cost is that the last ent
 up the flusher for up to 60 ms instead of 20. That is 36 MB of a 2 GiB journal at the full rate, and
 well below the 300 ms after which the entry would be spilled. A longer delay would help only volumes
 whose rate is too low to matter.
+
+The idle delay [has since risen](gateway-write-path.md#quiet-volumes), because a fleet has many such volumes.

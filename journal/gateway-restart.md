@@ -40,7 +40,7 @@ stalls of three restarts were 200 to 320 ms, so **the target of 100 ms is missed
 | Step | ms |
 |---|--:|
 | Complete the outstanding requests, and release the volumes | 5 to 34 |
-| `execve` until the NBD socket listens: 40 libraries, OpenSSL's setup, one handshake and nine requests to etcd | 50 to 60 |
+| `execve` until the NBD socket listens: 40 libraries, OpenSSL's setup, one handshake and eight requests to etcd | 50 to 60 |
 | Replace 200 vhost-user sockets | 13 to 16 |
 | Look up and attach 200 volumes, with 24 handshakes | 36 to 156 |
 
