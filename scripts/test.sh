@@ -51,7 +51,9 @@ run_sanitizer_tests() {
     return "$exit_code"
 }
 
-build_thread_tests() { build_preset threads --target io_test store_threads_test walbd nbd_history; }
+build_thread_tests() {
+  build_preset threads --target io_test store_threads_test gateway_threads_test walbd nbd_history
+}
 
 # The cluster harness finds a report in the server's log. The server continues after it, because a
 # client would wait for a stopped one without a timeout.

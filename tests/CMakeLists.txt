@@ -26,6 +26,7 @@ foreach(component base io protocol store metadata replica writer controller node
   walbd_add_test(${component}_test unit/${component} walbd_${component} walbd_sim_runtime)
 endforeach()
 walbd_add_test(store_threads_test unit/store_threads walbd_store)
+walbd_add_test(gateway_threads_test unit/gateway_threads walbd_gateway)
 target_link_libraries(controller_test PRIVATE walbd_admin)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/v1/store.tar.xz
