@@ -32,6 +32,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [When commit marks leave](commit-marks.md)
 - [Delaying the third copy](third-copy.md)
 - [What to do about a slow third replica](slow-replica.md)
+- [Small requests beside bulk data](bulk-fairness.md)
 - [A resync whose source has damaged blocks](resync-from-damaged-source.md)
 - [How the controller replaces and deletes replicas](repair-and-deletion.md)
 - [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)

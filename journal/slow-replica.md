@@ -2,104 +2,102 @@
 
 **Problem.** Acknowledging after two of three lets the slowest replica of a saturated cluster drift
 until it needs a resync, so a busy cluster would quietly run on two copies. Waiting for it without
-limit turns one bad disk into a slow volume. The writer must tell "slightly slower" from "far slower".
+limit turns one bad disk into a slow volume. The writer must tell "slightly slower" from "far slower",
+and in a closed loop it sees only the slowest rate.
 
-Options considered on paper, in order:
+## The first policy: hold writes unless the peers are idle
 
-1. **Bound the delay added to each write.** A closed-loop client then runs at the slow replica's rate
-   whenever that is above depth / bound. A replica ten times slower would still set the pace.
-2. **Measure how long the quorum sits idle while the writer waits.** With 200 volumes at depth 1 and a
-   replica only 10% slower, the whole queue forms at that replica, and each volume's quorum is idle
-   nine tenths of the time. It would drop a healthy replica.
-3. **Compare with the volume's earlier peak rate.** On a real disk every store bursts until its journal
-   fills, and then settles at a fraction of that rate. It would drop a healthy replica too.
-4. **Ask the peers how busy they are.** From the writer's side a closed loop shows only the slowest
-   rate, so the missing fact has to come from the stores. Each reply carries the busy share of the
-   store's thread or flusher.
+Up to release 0.3 (`src/writer/lag_limiter.cc` at f941ddae), a member that lagged by 15 ms earned one new entry for two that it
+acknowledged, and each write waited up to 20 ms. The writer stopped waiting if the member was silent, or if the peers reported
+under 40% utilization. Three simpler rules had been rejected on paper:
 
-The fourth is built (`src/writer/lag_limiter.h`). All members process the same writes, so peers that
-are under 40% busy while the writer waits have well over twice the laggard's capacity. The threshold
-is below 50% because a member that catches up runs at twice the write rate.
-
-Back-pressure is by credit, one new entry for two acknowledged, not a stop until the lag is gone. A
-member that rejoins with 16 MiB of lag on each of eight volumes would otherwise hold every write for
-about 200 ms.
-
-## What the first version got wrong
-
-With 1 MiB sequential writes and no fault, a replica fell out of the writer's window in both of two
-runs. Credit was counted in entries and also earned while the member did not lag, so it had a stock
-of 256 entries, which is 64 MiB of large entries against a window of 16 MiB. It is now earned only
-while lagging. And a store with 32 MiB queued answers each volume about every 50 ms, which a fixed
-40 ms took for silence. Adding twice the member's own latency failed the flapping-link scenario: each outage counted as
-latency, and a dead link then held writes for over 100 ms. The timeout now includes twice the
-quorum's commit latency, which one member cannot inflate.
-
-## What a real network showed
-
-All of the above was tuned on loopback, where the stores are the bottleneck. On separate machines
-(about 0.5 Gbit/s a connection), eight volumes with 1 MiB writes at depth 4 and no fault lost a
-member from the window 26 times in 11 s. With one node capped at 350 Mbit/s, three replicas went on
-to a resync. 4 KiB writes were unaffected at any depth. The first guess was that the member was
-wrongly ignored, because the stores were 11 to 27% busy. It was, but with ignoring switched off it
-left the window just as often (33 times). There were three causes:
-
-| Cause | Change |
+| Rule | Why not |
 |---|---|
-| The floor of one entry in 20 ms is 12.8 MB/s a volume for 256 KiB entries. Eight such floors exceed the path. | The floor is 3 ms per block, and at least 20 ms. A bulk writer can now wait 192 ms per entry for a member that is alive and slow. |
-| One connection carries all volumes in order, so a member with a long queue acknowledges a given volume rarely, and counted as silent. | An acknowledgement for any volume on the connection counts, for up to 2 s. A dead store is silent after 40 ms as before. |
-| Utilization covered the store's thread and flusher, and not the network. | A store also reports the share of time in which it held only a part of a frame from the writer. |
+| Bound the delay added to each write. | A deep queue then runs at the rate of a member that is ten times slower. |
+| Measure how long the quorum idles while the writer waits. | With 200 volumes at depth 1, the whole queue forms at a member that is only 10% slower, and each volume's quorum is idle nine tenths of the time. |
+| Compare with the volume's earlier peak rate. | A store bursts until its journal fills, and then settles at a fraction of that rate. |
 
-The share of time with a partial frame was chosen over the share with entries in flight, which is
-100% on an idle path as soon as the writes are closer together than one round trip. It is doubled
-before the comparison with 40%: undoubled, a member at 0.6 times its peers' bandwidth was still
-ignored, because the hold had halved the rate and left the peers' paths 35% busy.
+Each new environment then needed a threshold of its own:
 
-In the simulator, a member at 0.6 times its peers' bandwidth left the window 8 times in 12 s before, and
-never does now. The three changes were measured only together. On the real network they are not enough:
-with 32 volumes a gateway, a prefill of 1,536 replicas still ignored a member 216 times, on paths that
-differ by up to a factor of three. The two versions were not compared there with one workload.
+| Observation | Addition |
+|---|---|
+| 1 MiB writes left the window in both of two runs without a fault | Credit only while lagging, and at most 1 MiB of it |
+| On separate machines, eight bulk volumes left the window 26 times in 11 s, with stores 11 to 27% busy | A floor by entry size, progress of other volumes as a sign of life, and a meter of partial frames |
+| With a shared link and a node 1.3 times slower: ignored 21 times, 3 exits from the window and a resync in 6 s | One meter for a store, a 10% threshold for bulk entries, and five more rules |
+| Among disks capped at 3,000 operations/s, peers at their cap reported 40% | None |
 
-## Links that gateways share
+It still failed its purpose. Utilization is not headroom: a store that batches is busy at any rate, so the peers were almost
+never "idle". One node at 10% speed raised the open-loop p99 from 0.7 to 68 ms, and with the holds disabled it was 2.2 ms. A bulk import ran at the
+rate of a node with a fifth of its peers' bandwidth.
 
-The simulator limited only the bandwidth of a connection, and could not show that failure. With one
-queue for all connections to a node it appeared at once, even with the third node only 1.3 times
-slower. Each volume writes 1 MiB at depth 4, and two nodes have 96 MiB/s. The runs last 6 s.
+## The present policy: a fixed share of a measured rate
 
-| Gateways, volumes | Third node | Ignored, left the window, resyncs: before | With only the first change below | With all |
-|---|---|---|---|---|
-| 8, 8 | 74 MiB/s | 21, 3, 1 | 0, 0, 0 | 0, 0, 0 |
-| 4, 8 | 48 MiB/s | 12, 16, 6 | 3, 4, 3 | 0, 0, 0 |
-| 4, 8 | 32 MiB/s | 11, 19, 5 | 2, 9, 3 | 0, 0, 0 |
+`src/writer/write_pacer.h` rests on one fact, the rate that the quorum sustains without the lagging member. It measures that rate, paces to 80% of
+it, and does so only for a member that reaches two thirds of it.
 
-The first guess was the silence timeout. It was the smallest of seven causes. The last column is the
-worst of six workloads when only that change is undone; with all changes, the same run has the figure
-in parentheses.
+All figures in this section are single simulator runs in virtual time, with a gateway for each volume (`tests/sim/scenarios/measured_load.h`).
+"Link" limits each node's ingress to 48 MiB/s, "flusher" makes a block write take 1 ms, and node C has the given percentage of that. Lag is the
+worst volume's, in the second half of a run of 4 to 20 s.
 
-| Cause | Change | Without it |
-|---|---|---|
-| Path utilization was per connection. Eight gateways that fill a link each saw an eighth of it. This is the flaw of option 2 again. | One meter for all connections of a store. | See above |
-| A hold halves the rate, so peers with three times the bandwidth are 15% utilized, which is below 20%. | 10% for entries of 32 KiB and more. 13% still failed while the initial lag drained. 10% for all entries lowered the 4 KiB rate beside a tenfold slower link from 71 to 59 MiB/s. | 8 ignored (0) |
-| Peers report only when they get an entry. During a long hold, their last report described the idle time before the writes began. | A sample ends only with a report from 250 ms after its start. | 2 ignored, 2 resyncs (0) |
-| The 2 s for which other volumes' progress counts had elapsed while the volume was idle. | They start with the lag. | Writes at 44 MiB/s over a link of 32 (34) |
-| A replay acknowledges 1 MiB at a time, which takes longer than the silence timeout. | Twice the recent interval, bounded by the size of the held entry, so that a flapping link cannot delay small writes. | 4 resyncs after a pause of 1.5 s (0) |
-| A member rejoined at the edge of the window and left it with the next entry. It then replayed the 4 MiB that were already in flight. | It stays while everything that the window dropped has been sent. | Left the window 41 times after that pause (4) |
-| The start of a resync earned credit for 64 MiB of large entries. | Credit covers at most 1 MiB. | 2 replicas still behind 12 s after that pause (0) |
+| Closed loop | C | First policy: writes/s, lag in ms | Present |
+|---|--:|--:|--:|
+| Link, 24 volumes at depth 5 | 100% | 12,060, 8 | 12,060, 8 |
+| | 97% | 12,062, **257 and growing** | 11,708, 23 |
+| | 90% | 11,446, **451 and growing** | 10,832, 31 |
+| | 83% | 11,290, **753 and growing** | 10,040, 65 |
+| | 60% | 11,124, left behind | 12,062, left behind |
+| | 100%, after a pause of 0.3 s | 12,060, 338 | 12,060, 10 |
+| Link, 24 volumes at depth 1 | 90% | 10,826, 22 | 10,847, 29 |
+| Link, 30% reads (requests/s) | 90% | 15,948, **271 and growing** | 15,464, 25 |
+| Link, 4 volumes with 1 MiB writes | 90% | 43, 301 | 43, 139 |
+| | 60% | **28**, 316 | 48, left behind |
+| | 10% | **39, with a p99 of 2.9 s** | 48, with a p99 of 0.33 s |
+| Flusher, 4 volumes at depth 32 | 90% | 6,334, 27 | 6,310, 23 |
 
-With equal nodes at 250 MiB/s, killing, pausing or slowing one stalled 1 MiB writes for 23, 53 and
-85 ms before, and 21, 53 and 85 ms now. A tenfold slower link stalled 4 KiB writes for 20 to 37 ms in
-seven seeds before, and 22 to 35 ms now. None of this has run on separate machines. What remains:
+| Open loop at 9,000 requests/s, 30% reads | First policy: p99 in ms | Present |
+|---|--:|--:|
+| Control | 0.8 | 0.8 |
+| C at 60% | 1.7 | 1.7 |
+| C at 50%, just below the load | 134 | 2.8 |
+| C at 30% | 177 | 0.7 |
+| C at 10% | 103 | 0.7 |
+| C's disk adds 20 ms (control 0.4) | 126 | 0.4 |
 
-- A bulk import now runs at the rate of a node with as little as a fifth of its peers' bandwidth. If
-  the floors alone use 10% of the peers' links, even a tenfold slower node is kept: eight volumes then
-  wrote 18 MiB/s instead of 89.
-- The floor is 1.3 MiB/s for each bulk volume. A link that cannot carry the floors of its replicas loses them.
-- Stores of one node have separate meters, so each sees only its share of the link.
-- One sender on a slow path keeps a store's meter high, and a far slower peer is then not ignored.
+No write was paced in the second table. Its p99 includes the reads, some of which go to C while it is current.
+
+### What failed on the way
+
+The recurring cause was a race for spare capacity. When the quorum is the shared bottleneck, any volume that is not paced takes what the others
+leave. The total rate then stays where it was, and the member never gains.
+
+| Design | Result |
+|---|---|
+| On paper: add a fixed share of the commit latency to each write | With deep queues the delay only moves the queue from the stores to the writer. |
+| On paper: stop all writes for a fixed share of the time | It needs stops much longer than the commit latency, and an open loop's p99 becomes the length of a stop. |
+| Each volume measures its rate in any 100 ms without pacing | No effect: 12,060 writes/s and a lag of 1,280 ms at 90%. A volume that measures alone overestimates. |
+| **Probes at the same wall-clock time** | Lag 47 ms at 90%. Bulk writers still drifted (2,917 ms), because a probe refilled a queue of 330 ms that 700 ms of pacing could not drain. So did flushers (555 ms), because journals absorb a probe. |
+| A probe runs at most at 1.25 times the last one | Bulk: 417 ms, with the next row. |
+| Bound the wait by the queue that the volume had without pacing, not by the one in a limited probe | Flusher: 1,006 → 256 ms, with the next row. |
+| **Stores report their append rate over their flusher's capacity** | It is the only report that remains. Sampled at other times than the writers' cycles, it overestimated by up to 19%. |
+| No pacing for a member that catches up quickly by itself | Removed. With 30% reads, that volume took five times its share in the next cycle, and lagged 4,947 ms. |
+| Bound the wait to twice the commit latency | With 30% reads, 4,146 ms. At four times, 36 ms. |
+| Leave a member behind below 80%, the paced rate | Noise released one volume after 10 to 16 s, which then needed a resync. At two thirds it did not. |
+| Keep the probe's limit for a cycle after the lag ends | It smoothed the rate, but on a disk shared by the journal and the flusher it cost a third of the rate: 7,964 writes/s against 10,808. Now only the capacity of a flusher that has been saturated applies then. |
+
+### What remains
+
+- A member between two thirds and about 83% of its peers' rate costs up to a fifth of the rate, and still falls behind slowly.
+- Gateways need wall clocks within about 50 ms of each other to keep a member current. With worse clocks, clients lose nothing.
+- With 60% reads at depth 8, the last measurement had one volume drifting at 90% (1,808 ms after 4 s). Its reads' wait makes its write queue look shallow.
+- Bulk volumes that have left the window replay 1 MiB at a time, while a streaming one keeps 4 MiB in flight. On equal, saturated links they
+  had not rejoined after 16 s. With a link half again as fast, they do within 8 s.
+- **Nodes that are slow in turn.** A member counts toward commit only with the whole log. When the next node slows down, the quorum needs either that
+  node or the previous one, which has seconds of backlog. No pacing that keeps F4 can prevent that backlog. Removing the stall needs commits that
+  count a member with a gap in its log, and an attach that merges two logs.
 
 ## A replica that never catches up
 
-Ignoring a far slower member protects the clients, but left the volume on two copies for as long as
+These figures are from the first policy. Leaving a far slower member behind protects the clients, but left the volume on two copies for as long as
 the load lasted. All figures below are single simulator runs of seed 0, with the disks of
 `tests/sim/scenarios/slow_replica_test.cc`: one is ten times slower and sustains about 350 writes/s.
 The client writes 4 KiB at depth 16. Unless stated, the volume has 16 MiB and the journal 4 MiB.
@@ -142,13 +140,3 @@ Recovery depends on the phase of the cycle in which the load stops: after 120 s,
 - The log still restarts, up to four times as often, and the replay still reads the peers' journals at
   the slow replica's rate. Just above that rate, little is saved.
 - A replica behind a slow path whose resyncs end is not replaced, even if the slow link is its node's own.
-- Whenever an ignore period ends, the writer runs at its floor until the next sample. That is the
-  probable cause of the writes of 0.5 s.
-
-## Disks with a rate cap
-
-On separate machines with disks capped at 3,000 operations a second, one run lowered one node's cap in steps. At
-2,500 and 2,000 its replicas stayed current, although at 2,000 they were ignored 17 times. At 1,500 they fell
-behind within 17 s, and one was reported as too slow and replaced. Two peers were at their cap, but reported
-flushers that were 40% busy. Utilization omits journal writes, and a capped disk answers quickly until it reaches
-its cap, so such peers look as if they had more headroom than they do. This is not fixed.

@@ -88,7 +88,7 @@ test_packages=(
 )
 
 packaging_packages=(build-essential debhelper)
-bench_packages=(fio nbdkit python3-matplotlib)
+bench_packages=(fio iproute2 nbdkit nftables python3-matplotlib)
 ceph_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libtcmalloc-minimal4)
 
 case "${1:-build}" in

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, gateway_restart, many_hosts, repairs, scenarios, single_node
+from . import ceph, faults, gateway_restart, many_hosts, repairs, scenarios, single_node, tail_rows
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -195,11 +195,9 @@ ROWS = (
         (Target("outage_over_copy", maximum=1.25), Target("outage_seconds"), Target("copy_seconds"),
          Target("read_stall_seconds", maximum=1)), RESYNCED_VOLUMES, REPAIR_HOSTS),
 
-    Row("quiet", "A volume at 1,000 writes/s beside a bulk writer",
-        scenarios.measure_beside_bulk_writer,
-        (Target("p99_over_alone", maximum=2), Target("write_p99_ms"), Target("alone_p99_ms"),
-         Target("floor_write_p99_ms"), Target("bulk_mib_per_second")),
-        Load(1, 2048, rate=1000)),
+    *tail_rows.build_fault_rows(FLEET_LOAD, HOSTS),
+    *tail_rows.build_neighbor_rows(),
+
     Row("depth-16", "One volume at depth 16, as QEMU's NBD client has",
         scenarios.measure_steady_load, RATE_AND_LATENCY, replace(ONE_VOLUME, depth=16)),
     Row("append", "64 logs at depth 1 that rewrite their tail block", scenarios.measure_steady_load,

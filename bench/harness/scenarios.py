@@ -6,13 +6,12 @@ from dataclasses import replace
 
 from . import fio
 from .cluster import Cluster, start_cluster
-from .load_generator import build_volume_options, extract_metrics, run_on_null_server, start_load
-from .model import MIB, Context, Load, Measurement, Row
+from .load_generator import build_volume_options, extract_metrics, run_on_null_server
+from .model import Context, Load, Measurement, Row
 from .processes import run_command
 from .steady_state import (add_cluster_conditions, add_cpu_metrics, build_checked_options,
                            compute_prefill_passes, measure_load, prefill_volumes, verify_replicas)
 
-BULK_LOAD = Load(volume_count=1, pattern="sequential", block_size=MIB, depth=8)
 SWEEP_RATE_FRACTIONS = (0.1, 0.3, 0.5, 0.7, 0.9)
 
 
@@ -67,29 +66,6 @@ def measure_against_uniform(context: Context, row: Row) -> Measurement:
                                                   replace(row.load, pattern="uniform"))
     measurement.metrics["rate_over_uniform"] = (measurement.metrics["writes_per_second"]
                                                 / uniform.metrics["writes_per_second"])
-    return measurement
-
-
-def measure_beside_bulk_writer(context: Context, row: Row) -> Measurement:
-    context = replace(context, duration_seconds=context.duration_seconds / 2, warmup_seconds=1)
-    bulk_load = replace(BULK_LOAD, volume_mib=row.load.volume_mib)
-    with start_cluster(context, row.topology) as cluster:
-        alone = measure_new_volumes(context, cluster, row.load)
-        quiet_options = build_checked_options(context, cluster, row.load, cluster.volume_names)
-        bulk_options = build_checked_options(context, cluster, bulk_load,
-                                             cluster.create_volumes(bulk_load))
-        with start_load(context, bulk_load, [*bulk_options, "--duration", 3600]) as bulk_writer:
-            bulk_writer.wait_for_stage("measure")
-            measurement = measure_load(context, cluster, row.load, quiet_options)
-            bulk_writer.end_measurement()
-            bulk_metrics = extract_metrics(bulk_writer.wait_for_report())
-        verify_replicas(cluster, measurement)
-    merge_conditions(measurement, alone)
-    add_floor_metrics(context, row.load, measurement)
-    measurement.metrics |= {
-        "bulk_mib_per_second": bulk_metrics["write_mib_per_second"],
-        "alone_p99_ms": alone.metrics["write_p99_ms"],
-        "p99_over_alone": measurement.metrics["write_p99_ms"] / alone.metrics["write_p99_ms"]}
     return measurement
 
 

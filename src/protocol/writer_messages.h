@@ -223,6 +223,9 @@ struct MarkRequest {
 // Stores measure their load, and writers their rate, between multiples of this on the wall clock.
 inline constexpr Duration kLoadPeriod = 800ms;
 
+// Reads and writes of this size or more yield to the smaller ones of other volumes.
+inline constexpr uint32_t kBulkBlocks = 16;
+
 struct Progress {
   uint64_t durable_seq = 0;         // Its log is durable, and matches the writer's, up to this seq.
   uint64_t stable_seq = 0;          // It never needs the entries up to this seq from a peer.
@@ -231,12 +234,14 @@ struct Progress {
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
   // Its store's append rate in the last kLoadPeriod, over the flusher's capacity. At most 100.
   uint8_t flusher_load_percent = 0;
-  uint8_t reserved = 0;  // Sent as zero and ignored.
+  // Not zero if its store has recently served a client's request below kBulkBlocks.
+  uint8_t has_small_requests = 0;
   bool is_resyncing = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
-          self.window_blocks, self.flusher_load_percent, self.reserved, self.is_resyncing);
+          self.window_blocks, self.flusher_load_percent, self.has_small_requests,
+          self.is_resyncing);
   }
 };
 

@@ -29,6 +29,9 @@ void Follower::ApplyMarks(const LogMarks& marks) {
 void Follower::OnAppend(AppendRequest& request) {
   ApplyMarks(request.marks);
   is_streaming_ = true;
+  if (request.entry.kind == EntryKind::kWrite && request.entry.blocks.count < kBulkBlocks) {
+    core_.log.RecordSmallRequest();
+  }
   if (timed_seq_ == 0) {
     timed_seq_ = request.entry.position.seq;
     timed_arrival_time_ = core_.context.GetBackground().GetArrivalTime();
@@ -84,6 +87,7 @@ void Follower::SendProgress() {
                .confirmation_round = confirmation_round_,
                .window_blocks = core_.log.GetWindowBlocks(),
                .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
+               .has_small_requests = core_.log.HasSmallRequests(),
                .is_resyncing = core_.IsResyncing()});
 }
 

@@ -497,6 +497,7 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   }
   reading_block_count_ += blocks.count;
   ++activity_.started_read_count;
+  if (blocks.count < kBulkBlocks) log.RecordSmallRequest();
   log.Read({&blocks, 1},
            GuardCallback([this, writer, blocks, read_id = request.read_id,
                           charge = ReadCharge(*writer.link, size_t{blocks.count} * kBlockSize),

@@ -7,9 +7,10 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
+constexpr uint64_t kMaxWritingBytesBesideSmallRequests = kMiB;
+constexpr uint64_t kMinWritingCount = 8;  // Of merged writes in those bytes.
 // The most blocks that are sorted in one step.
 constexpr ptrdiff_t kMaxSortSize = 2048;
 
@@ -37,10 +38,15 @@ Task<> BlockWriter::SortBlocks() {
   blocks_.erase(superseded.begin(), superseded.end());
 }
 
+uint64_t BlockWriter::GetMaxWritingBytes() const {
+  return has_small_requests_ ? kMaxWritingBytesBesideSmallRequests : kMaxWritingBytes;
+}
+
 size_t BlockWriter::MergeBlocks(size_t first, BufferList& data) const {
   size_t end = first;
   for (size_t run = first;
-       end < blocks_.size() && (end - first) * kBlockSize < kMaxWriteSize &&
+       end < blocks_.size() &&
+       (end - first) * kBlockSize < GetMaxWritingBytes() / kMinWritingCount &&
        blocks_[end].offset == blocks_[first].offset + (end - first) * kBlockSize;
        ++end) {
     const BlockWrite& start = blocks_[run];
@@ -62,7 +68,7 @@ Task<> BlockWriter::WriteBlocks(std::function<void(double)> on_progress) {
     BufferList data;
     end = MergeBlocks(first, data);
     const size_t limit =
-        std::min<size_t>(flusher_count_, kMaxWritingBytes / ((end - first) * kBlockSize));
+        std::min<size_t>(flusher_count_, GetMaxWritingBytes() / ((end - first) * kBlockSize));
     // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
     if (flushers.GetCount() >= limit) {
       co_await flushers.WaitUntilAtMost(limit * 3 / 4);

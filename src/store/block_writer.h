@@ -20,10 +20,15 @@ struct BlockWrite {
 // Writes a set of blocks in the order of their device offsets, with adjacent ones merged.
 class BlockWriter {
  public:
-  // `flusher_count` is the most writes in flight.
+  // `flusher_count` is the most writes in flight. If the store `has_small_requests`, fewer bytes
+  // are.
   BlockWriter(StoreDevice& device, WorkPacer& pacer, uint32_t flusher_count,
-              std::vector<BlockWrite> blocks)
-      : device_(device), pacer_(pacer), flusher_count_(flusher_count), blocks_(std::move(blocks)) {}
+              bool has_small_requests, std::vector<BlockWrite> blocks)
+      : device_(device),
+        pacer_(pacer),
+        flusher_count_(flusher_count),
+        has_small_requests_(has_small_requests),
+        blocks_(std::move(blocks)) {}
 
   size_t GetBlockCount() const { return blocks_.size(); }
 
@@ -33,12 +38,14 @@ class BlockWriter {
   Task<> WriteBlocks(std::function<void(double)> on_progress);
 
  private:
+  uint64_t GetMaxWritingBytes() const;
   // Sets `data` to one write that starts at blocks_[first], and returns the index after it.
   size_t MergeBlocks(size_t first, BufferList& data) const;
 
   StoreDevice& device_;
   WorkPacer& pacer_;
   const uint32_t flusher_count_;
+  const bool has_small_requests_;
   std::vector<BlockWrite> blocks_;
 };
 

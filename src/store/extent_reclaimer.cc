@@ -1,8 +1,17 @@
 #include "store/extent_reclaimer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace walbd {
+namespace {
+
+// A discard holds the file's lock, or the drive, and journal writes wait for it. Discards thus
+// get a fixed share of the time while clients have small requests (journal/bulk-fairness.md).
+constexpr int kPauseOverDiscardTime = 4;
+constexpr Duration kMaxDiscardPause = 1s;
+
+}  // namespace
 
 void ExtentReclaimer::Add(Roaring extents, Callback<> done) {
   Enqueue(FreeAndNotify(std::move(extents), std::move(done)));
@@ -42,14 +51,29 @@ Task<> ExtentReclaimer::ScanFreeExtents(std::function<void()> on_freed) {
 }
 
 Task<> ExtentReclaimer::Free(const Roaring& extents) {
-  for (const uint32_t extent : extents) {
-    co_await core_.region.FreeExtent(extent);
-    core_.loop.CountEvent("store.extent_freed");
-  }
+  for (const uint32_t extent : extents) co_await FreeExtent(extent);
+}
+
+Task<> ExtentReclaimer::FreeExtent(uint32_t extent) {
+  co_await core_.region.FreeExtent(extent);
+  core_.loop.CountEvent("store.extent_freed");
+}
+
+// A store that is short of space delays its clients more by waiting.
+bool ExtentReclaimer::ShouldYield() const {
+  return core_.shared->HasSmallRequests(core_.loop.GetTime()) &&
+         !core_.device.IsWaitingForSpace() && core_.shared->extents.GetSpareCount() > 0;
 }
 
 Task<> ExtentReclaimer::FreeAndNotify(Roaring extents, Callback<> done) {
-  co_await Free(extents);
+  for (const uint32_t extent : extents) {
+    const TimePoint start_time = core_.loop.GetTime();
+    co_await FreeExtent(extent);
+    if (!ShouldYield()) continue;
+    core_.loop.CountEvent("store.discard_yielded");
+    const Duration pause = kPauseOverDiscardTime * (core_.loop.GetTime() - start_time);
+    co_await Sleep(core_.loop, std::min(pause, kMaxDiscardPause));
+  }
   done();
 }
 

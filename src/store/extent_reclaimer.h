@@ -31,6 +31,8 @@ class ExtentReclaimer {
 
  private:
   Task<> ScanFreeExtents(std::function<void()> on_freed);
+  Task<> FreeExtent(uint32_t extent);
+  bool ShouldYield() const;
   Task<> FreeAndNotify(Roaring extents, Callback<> done);
   Task<> DiscardReplica(std::shared_ptr<ReplicaRecord> replica);
   void Enqueue(Task<> job);

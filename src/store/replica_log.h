@@ -101,6 +101,9 @@ class ReplicaLog {
   virtual uint32_t GetWindowBlocks() const = 0;
   // See Progress::flusher_load_percent.
   virtual uint8_t SampleFlusherLoadPercent() = 0;
+  // A client reads or writes less than kBulkBlocks. The store's bulk work then yields for a while.
+  virtual void RecordSmallRequest() = 0;
+  virtual bool HasSmallRequests() const = 0;  // Of any replica of the store.
 
   // Raises the commit seq to `seq`, at most the last seq. The mark joins the next journal write,
   // and starts one itself only after 10 ms or when admission or another mutation waits for it.

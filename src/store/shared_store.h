@@ -74,6 +74,16 @@ class SharedStore {
   uint32_t StartRound() { return std::max<uint32_t>(options.flusher_count / ++round_count_, 1); }
   void FinishRound() { --round_count_; }
 
+  // The store has small requests for kSmallRequestRetention after each one.
+  void RecordSmallRequest(TimePoint now) {
+    // A store on every request would move the cache line between the shards' cores.
+    if (HasSmallRequests(now + kSmallRequestRetention / 2)) return;
+    small_request_expiry_time_.store(now + kSmallRequestRetention, std::memory_order_relaxed);
+  }
+  bool HasSmallRequests(TimePoint now) const {
+    return now < small_request_expiry_time_.load(std::memory_order_relaxed);
+  }
+
   const Superblock superblock;
   const StoreOptions options;
   ExtentPool extents;
@@ -83,12 +93,15 @@ class SharedStore {
   std::atomic<bool> has_damaged_last_batch = false;  // Shard 0 sets it from its property.
 
  private:
+  static constexpr Duration kSmallRequestRetention = 10s;
+
   struct alignas(kCacheLineSize) ShardCounters {
     std::atomic<uint64_t> progress = 0;
     std::atomic<uint32_t> barrier_count = 0;
   };
 
   std::array<ShardCounters, kMaxShardCount> shards_;
+  std::atomic<TimePoint> small_request_expiry_time_ = TimePoint::min();
   std::atomic<uint32_t> round_count_ = 0;
   mutable std::mutex mutex_;
   absl::flat_hash_set<uint64_t> move_ids_;

@@ -52,6 +52,10 @@ class StoredReplica final : public ReplicaLog {
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   uint8_t SampleFlusherLoadPercent() override { return core_.throttle.SampleFlusherLoadPercent(); }
+  void RecordSmallRequest() override { core_.shared->RecordSmallRequest(core_.loop.GetTime()); }
+  bool HasSmallRequests() const override {
+    return core_.shared->HasSmallRequests(core_.loop.GetTime());
+  }
   void Commit(uint64_t seq) override;
   void Release(uint64_t seq) override { record_.Release(seq); }
   void Truncate(uint64_t last_seq) override {

@@ -134,9 +134,10 @@ uint8_t Throttle::SampleFlusherLoadPercent() {
   if (now < load_sample_end_time_) return flusher_load_percent_;
   load_sample_end_time_ = now + kLoadPeriod - loop_.GetUnixTime() % kLoadPeriod;
   const std::chrono::duration<double> elapsed = now - std::exchange(load_sample_time_, now);
-  const double busy_seconds =
-      static_cast<double>(std::exchange(load_sample_blocks_, 0)) * flush_seconds_ / flushed_blocks_;
-  const double percent = flush_position_ == 0 ? 0 : 100 * busy_seconds / elapsed.count();
+  // The rounds of a flusher that keeps up are small and inefficient, and understate its capacity.
+  const double block_seconds = std::min(saturated_block_seconds_, flush_seconds_ / flushed_blocks_);
+  const auto block_count = static_cast<double>(std::exchange(load_sample_blocks_, 0));
+  const double percent = 100 * block_count * block_seconds / elapsed.count();
   flusher_load_percent_ = static_cast<uint8_t>(std::min(percent, 100.0));
   return flusher_load_percent_;
 }
@@ -149,6 +150,7 @@ void Throttle::RecordFlush(uint64_t position, double block_count, Duration durat
   const double decay = std::exp(-admitted_size / (memory * static_cast<double>(journal_size_)));
   flushed_blocks_ = decay * flushed_blocks_ + block_count;
   flush_seconds_ = decay * flush_seconds_ + std::chrono::duration<double>(duration).count();
+  if (GetFill() > kStartFill) saturated_block_seconds_ = flush_seconds_ / flushed_blocks_;
 }
 
 void Throttle::OnSpaceFreed() {

@@ -29,7 +29,7 @@ class Throttle {
   bool HasSpaceForAttach() const;
   void Remove(ThrottleAccount& account);
   uint32_t GetWindowBlocks() const;
-  // The recent admitted rate over the flush rate. It is zero until a flush has been measured.
+  // The recent admitted rate over the flush rate. It is zero until the throttle has been active.
   uint8_t SampleFlusherLoadPercent();
 
   // The flusher advanced to about `position`, and passed entries with a total cost of `block_count`
@@ -57,6 +57,7 @@ class Throttle {
   double flush_seconds_ = 1e-4;
   uint64_t admitted_blocks_ = 0;  // Since the last decay.
   uint64_t flush_position_ = 0;
+  double saturated_block_seconds_ = 0;  // The flush time of a block when last throttling.
   TimePoint load_sample_end_time_;
   TimePoint load_sample_time_;
   uint64_t load_sample_blocks_ = 0;  // Admitted since then.

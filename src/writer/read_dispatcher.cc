@@ -106,15 +106,23 @@ MemberSession* ReadDispatcher::SelectMember(uint64_t min_seq, MemberMask exclude
   return selected;
 }
 
+bool ReadDispatcher::HasRoomFor(const Read& read) {
+  return sent_cost_ < kMaxSentBlocks &&
+         (read.kind != ReadKind::kData ||
+          bulk_window_.GetFreeBlocks(read.blocks.count, sent_cost_) > 0);
+}
+
 void ReadDispatcher::Dispatch() {
-  if (!is_enabled_ || first_unsent_id_ == next_id_ || sent_cost_ >= kMaxSentBlocks) return;
+  if (!is_enabled_ || first_unsent_id_ == next_id_) return;
+  auto position = reads_.find(first_unsent_id_);
+  if (!HasRoomFor(*position->second)) return;
   MemberSession* reader = SelectMember(marks_.commit_seq, 0);
   if (reader == nullptr) return;  // OnProgress tries again.
   ++confirmation_round_;
   const TimePoint now = loop_.GetTime();
   const Duration hedge_delay = GetHedgeDelay();
-  for (auto position = reads_.find(first_unsent_id_);
-       position != reads_.end() && sent_cost_ < kMaxSentBlocks; ++position, ++first_unsent_id_) {
+  for (; position != reads_.end() && HasRoomFor(*position->second);
+       ++position, ++first_unsent_id_) {
     Read& read = *position->second;
     read.attempt.commit_seq = marks_.commit_seq;
     read.attempt.confirmation_round = confirmation_round_;
@@ -240,6 +248,7 @@ void ReadDispatcher::Complete(ReadMap::iterator position) {
   sent_cost_ -= read.GetCost();
   --unconfirmed_count_;
   if (read.attempt.data) {
+    bulk_window_.RecordCompletion(read.blocks.count, read.attempt.start_time);
     read.on_data(std::move(*read.attempt.data));
   } else if (read.attempt.allocation) {
     read.on_allocation(std::move(*read.attempt.allocation));

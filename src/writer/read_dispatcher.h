@@ -9,6 +9,7 @@
 
 #include "io/event_loop.h"
 #include "writer/block_merger.h"
+#include "writer/bulk_window.h"
 #include "writer/member_session.h"
 #include "writer/third_copy_delay.h"
 
@@ -24,6 +25,8 @@ class ReadDispatcher {
   ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
                  const LogMarks& marks, ThirdCopyDelay& third_copy_delay);
 
+  // The size into which a larger read is split.
+  uint32_t GetPieceBlocks() const { return bulk_window_.GetPieceBlocks(kMaxReadBlocks); }
   // `blocks` has at most kMaxReadBlocks blocks.
   void ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done);
   void ReadAllocation(BlockRange blocks, Callback<BlockList> done);
@@ -80,6 +83,7 @@ class ReadDispatcher {
   };
 
   Read& Enqueue(ReadKind kind, BlockRange blocks);
+  bool HasRoomFor(const Read& read);
   void Dispatch();
   void Send(uint64_t read_id, Read& read, MemberSession& member);
   void RequestConfirmation(MemberSession& member);
@@ -102,6 +106,7 @@ class ReadDispatcher {
   MemberSessions& members_;
   const LogMarks& marks_;
   ThirdCopyDelay& third_copy_delay_;
+  BulkWindow bulk_window_{loop_, members_};
   bool is_enabled_ = false;
   ReadMap reads_;
   uint64_t first_unsent_id_ = 1;  // The reads from this id to `next_id_` have not been sent.

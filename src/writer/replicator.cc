@@ -268,6 +268,10 @@ void Replicator::AdvanceCommit() {
     for (const auto& member : members_) member->ExpediteMarks();
   }
   if (quorum_seq >= window_.GetLastResentSeq()) reads_.SetEnabled(true);
+  for (uint64_t seq = window_.GetCompletedSeq() + 1; bulk_window_.IsActive() && seq <= quorum_seq;
+       ++seq) {
+    bulk_window_.RecordCompletion(window_.GetCost(seq - 1, seq), window_.GetNumberingTime(seq));
+  }
   window_.CompleteThrough(quorum_seq, loop_.GetTime());
 }
 
@@ -370,9 +374,12 @@ void Replicator::NumberEntries() {
     const uint64_t uncommitted_blocks =
         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq());
     if (uncommitted_blocks >= kMaxUncommittedBlocks) return;
+    const uint64_t free_blocks =
+        std::min(kMaxUncommittedBlocks - uncommitted_blocks,
+                 bulk_window_.GetFreeBlocks(window_.GetNextCost(), uncommitted_blocks));
+    if (free_blocks == 0) return;
     if (pacer_.IsActive(now)) {
-      const uint64_t waiting_blocks =
-          std::min(window_.GetUnnumberedCost(), kMaxUncommittedBlocks - uncommitted_blocks);
+      const uint64_t waiting_blocks = std::min(window_.GetUnnumberedCost(), free_blocks);
       const Duration delay = pacer_.TryAdmit(window_.GetNextCost(), waiting_blocks, now);
       if (delay > Duration::zero()) {
         if (!std::exchange(has_paced_in_phase_, true)) loop_.CountEvent("writer.paced");

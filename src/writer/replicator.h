@@ -6,6 +6,7 @@
 
 #include "io/event_loop.h"
 #include "writer/attacher.h"
+#include "writer/bulk_window.h"
 #include "writer/direct_writer.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
@@ -47,6 +48,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
     window_.Push(std::move(entry), std::move(done), is_patch);
     send_timer_.Defer();
   }
+  // The size into which a larger write is split.
+  uint32_t GetPieceBlocks() const { return bulk_window_.GetPieceBlocks(kMaxEntryBlocks); }
   // Returns the content of `block` after every Append so far, if that is known without a read.
   std::optional<Buffer> FindBlock(uint64_t block) const { return window_.FindBlock(block); }
   ReadDispatcher& GetReads() { return reads_; }
@@ -94,6 +97,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WritePacer pacer_{loop_.GetTime()};
   bool has_paced_in_phase_ = false;
   MemberSessions members_;
+  BulkWindow bulk_window_{loop_, members_};
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;
   ReadDispatcher reads_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 #include <utility>
 
 namespace walbd {
@@ -99,10 +100,13 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
     waiting_blocks_ = waiting_blocks;
     return std::min(next_admission_time_, phase_end_time_) - now;
   }
-  // Without any limit, a probe or the end of the lag would refill the quorum's queues and journals.
-  const double rate = lag_time_ == now && !is_probing_
-                          ? unpaced_rate * kPacedRateShare
-                          : LimitToFlushRate(GetProbedRate() / kPacedRateShare);
+  // A member without a lag costs no rate that the flushers sustain, even after an inaccurate probe.
+  double rate = LimitToFlushRate(std::numeric_limits<double>::infinity());
+  if (lag_time_ == now) {
+    // A probe without a limit would refill the quorum's queues, which may outlast a cycle.
+    rate = is_probing_ ? LimitToFlushRate(GetProbedRate() / kPacedRateShare)
+                       : unpaced_rate * kPacedRateShare;
+  }
   const std::chrono::duration<double> entry_time(static_cast<double>(cost_blocks) / rate);
   next_admission_time_ = std::max(next_admission_time_, now - kPacingBurstTime) +
                          std::chrono::duration_cast<Duration>(entry_time);

@@ -158,20 +158,22 @@ class ByteWriter final : public DirectWriter {
   void StartRead(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
     const uint64_t first_block = offset / kBlockSize;
     const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
-    if (size == block_count * kBlockSize && block_count <= kMaxReadBlocks) {
+    const uint32_t piece_blocks =
+        block_count > kBulkBlocks ? replicator_.GetReads().GetPieceBlocks() : kBulkBlocks;
+    if (size == block_count * kBlockSize && block_count <= piece_blocks) {
       replicator_.GetReads().ReadData({first_block, static_cast<uint32_t>(block_count)},
                                       std::move(done));
       return;
     }
     const auto pieces =
-        std::make_shared<std::vector<BufferList>>(DivideRoundingUp(block_count, kMaxReadBlocks));
+        std::make_shared<std::vector<BufferList>>(DivideRoundingUp(block_count, piece_blocks));
     StatusJoiner joiner([pieces, offset, size, done = std::move(done)](Status status) mutable {
       status ? done(SliceBuffers(*pieces, offset % kBlockSize, size))
              : done(std::unexpected(std::move(status.error())));
     });
     for (size_t index = 0; index < pieces->size(); ++index) {
-      const uint64_t skipped_count = index * kMaxReadBlocks;
-      const auto count = std::min<uint32_t>(kMaxReadBlocks, block_count - skipped_count);
+      const uint64_t skipped_count = index * piece_blocks;
+      const auto count = std::min<uint32_t>(piece_blocks, block_count - skipped_count);
       replicator_.GetReads().ReadData(
           {first_block + skipped_count, count},
           [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
@@ -192,7 +194,9 @@ class ByteWriter final : public DirectWriter {
       return MakeWriteEntry(blocks.first,
                             slice(blocks.first * kBlockSize, blocks.count * kBlockSize));
     };
-    SplitWrite(offset, data.size(), kMaxEntryBlocks, slice, make_entry, std::move(done));
+    const uint32_t piece_blocks =
+        data.size() > kBulkBlocks * kBlockSize ? replicator_.GetPieceBlocks() : kBulkBlocks;
+    SplitWrite(offset, data.size(), piece_blocks, slice, make_entry, std::move(done));
   }
 
   void StartWriteZeroes(uint64_t offset, uint64_t size, Callback<Status>&& done) {

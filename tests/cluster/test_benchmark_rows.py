@@ -29,7 +29,9 @@ def run_row(executable, directory):
         [result] = json.loads((directory / "results.json").read_text())["rows"][name]["runs"]["new"]
         assert result["error"] is None
         assert not result["conditions"]["defined_size"]
-        for condition in ("reads_verified", "connection_per_volume", "all_processes_counted"):
+        load_conditions = () if name.startswith("tail-") else ("connection_per_volume",
+                                                               "all_processes_counted")
+        for condition in ("reads_verified", *load_conditions):
             assert result["conditions"][condition], condition
         assert name.startswith("node-") or result["conditions"]["replicas_identical"]
         assert not list(directory.glob("walbd-bench-*"))
@@ -119,3 +121,12 @@ def test_connections_of_a_gateway_to_each_store(new_cluster, options, expected_c
             assert sockets.count(f"pid={cluster.get_pid('gateway0')},") == expected_count
         _, stderr = bench.communicate("100 0 fast\n")
     assert bench.returncode == 1 and "'100 0 fast' is not 'RATE WARMUP DURATION'" in stderr
+
+
+@pytest.mark.parametrize("name, metric", [
+    ("tail-bulk-read", "bulk_mib_per_second"), ("tail-overload-writes", "rate_over_peak"),
+    pytest.param("tail-slow-30", "p99_over_control", marks=pytest.mark.root),
+    pytest.param("tail-cut-off", "control_stall_ms", marks=pytest.mark.root)])
+def test_tail_row_reports_its_metric_and_checks_the_data(run_row, name, metric):
+    result, _ = run_row(name, "--rate", 700)
+    assert result["metrics"][metric] > 0

@@ -50,11 +50,11 @@ TEST_F(WritePacerTest, ProbeExceedsTheUnpacedRate) {
   EXPECT_NEAR(CountAdmittedEntries(WritePacer::kProbeDuration, 1, 1), 1250, 2);
 }
 
-TEST_F(WritePacerTest, EndOfTheLagRaisesTheRateAndLaterRemovesTheLimit) {
+TEST_F(WritePacerTest, EndOfTheLagRemovesTheLimit) {
   RunUnpaced(10ms);
   CountAdmittedEntries(10ms, 1, 1);
   is_lagging_ = false;
-  EXPECT_NEAR(CountAdmittedEntries(100ms, 1, 1), 1250, 2);
+  EXPECT_NEAR(CountAdmittedEntries(100ms, 1, 1), 10'000, 20);
   EXPECT_TRUE(pacer_.IsActive(now_));
   EXPECT_FALSE(pacer_.IsActive(now_ + kLoadPeriod));
 }

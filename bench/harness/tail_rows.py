@@ -1,0 +1,89 @@
+"""The rows that compare a latency's tail with a control's. Sizes are those of --full-size."""
+
+from dataclasses import replace
+from functools import partial
+
+from . import impairments, neighbors, tails
+from .cluster import NODE_NAMES
+from .impairments import IMPAIRED_NODE, Impairment, run_in_private_network
+from .model import Load, Row, Scenario, Target, Topology
+
+QUIET_LOAD = Load(volume_count=1, volume_mib=32, depth=8, read_percent=30, rate=500, threads=1)
+TAILS = (Target("write_p99_ms"), Target("control_p99_ms"), Target("write_p99.9_ms"),
+         Target("control_p99.9_ms"))
+TWICE_THE_CONTROL = (Target("p99_over_control", maximum=2), *TAILS)
+STALL = (Target("stall_over_control_ms", maximum=20), Target("longest_stall_ms"),
+         Target("control_stall_ms"), Target("rate_over_control"), *TAILS)
+LINK_BITS_PER_SECOND = 10**9
+
+
+def build_fault_rows(load: Load, topology: Topology) -> list[Row]:
+    def build_row(name: str, title: str, scenario: Scenario,
+                  targets: tuple[Target, ...] = TWICE_THE_CONTROL) -> Row:
+        return Row(f"tail-{name}", title, scenario, targets, load, topology)
+
+    def measure(impairment: Impairment, is_at_peak: bool = False) -> Scenario:
+        return partial(run_in_private_network,
+                       partial(tails.measure_impairment, impairment, is_at_peak=is_at_peak))
+
+    def slow_down(percent: int) -> Impairment:
+        return partial(impairments.slow_down_nodes, percent / 100, [IMPAIRED_NODE])
+
+    failures: tuple[tuple[str, str, Impairment], ...] = (
+        ("kill", "killed", impairments.kill_node),
+        ("pause", "paused", partial(impairments.pause_process, IMPAIRED_NODE)),
+        ("cut-off", "cut off", partial(impairments.drop_packets, 100)))
+    return [
+        *(build_row(name + suffix, f"One node {description}{title_suffix}",
+                    measure(impairment, is_at_peak=bool(suffix)), STALL)
+          for name, description, impairment in failures
+          for suffix, title_suffix in (("", ""), ("-peak", " at the peak rate"))),
+        *(build_row(f"slow-{percent}", f"One node at {percent}% of its speed",
+                    measure(slow_down(percent))) for percent in (10, 30, 60)),
+        build_row("slow-peak", "One node at 30% of its speed, at the peak rate",
+                  measure(slow_down(30), is_at_peak=True),
+                  (Target("rate_over_control", minimum=0.8), *TAILS)),
+        replace(build_row("slow-disk", "One node with a disk of 200 operations/s",
+                          measure(partial(impairments.limit_disk_rate, 200))),
+                topology=replace(topology, medium="loop")),
+        build_row("loss", "One node that loses 2% of its packets",
+                  measure(partial(impairments.drop_packets, 2))),
+        build_row("slow-in-turn", "Each node in turn at 10% of its speed for 5 s",
+                  measure(partial(impairments.slow_down_nodes, 0.1, NODE_NAMES)),
+                  (Target("write_p99_ms", maximum=100), *TAILS[1:])),
+        *(replace(build_row(f"overload-{name}", f"{name.capitalize()} offered at twice the peak",
+                            tails.measure_overload, (Target("rate_over_peak", minimum=0.9),
+                                                     Target("peak_requests_per_second"))),
+                  load=replace(load, read_percent=read_percent))
+          for name, read_percent in (("writes", 0), ("reads", 100))),
+        *(build_row(f"brief-pause-{role}", f"3 s after a {role}'s 0.3 s pause at 80% load",
+                    partial(tails.measure_brief_pause, f"{role}0"))
+          for role in ("node", "gateway"))]
+
+
+def build_neighbor_rows() -> list[Row]:
+    shared = Topology(is_encrypted=True)
+    own = replace(shared, has_connection_per_volume=True)
+    disk = replace(shared, medium="disk")
+
+    def build_bulk_row(name: str, title: str, topology: Topology, read_percent: float = 0,
+                       link_bits_per_second: int | None = None) -> Row:
+        scenario = partial(neighbors.measure_beside_bulk, read_percent,
+                           link_bits_per_second=link_bits_per_second)
+        return Row(f"tail-bulk-{name}", f"A quiet volume beside four bulk {title}",
+                   partial(run_in_private_network, scenario) if link_bits_per_second else scenario,
+                   (Target("p99_over_control", maximum=3), *TAILS, Target("bulk_mib_per_second")),
+                   QUIET_LOAD, topology)
+
+    return [
+        build_bulk_row("write", "writers on its connections", shared),
+        build_bulk_row("write-own", "writers with their own connections", own),
+        build_bulk_row("read", "readers on its connections", shared, 100),
+        build_bulk_row("read-own", "readers with their own connections", own, 100),
+        build_bulk_row("write-disk", "writers on a disk", disk),
+        build_bulk_row("write-link", "writers on a link of 1 Gbit/s", shared, 0,
+                       LINK_BITS_PER_SECOND),
+        *(Row(f"tail-{name}", f"A quiet volume during another's {name}",
+              partial(neighbors.measure_beside_removal, name == "discard"),
+              (*TWICE_THE_CONTROL, Target("seconds")), QUIET_LOAD, disk)
+          for name in ("delete", "discard"))]

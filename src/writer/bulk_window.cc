@@ -1,0 +1,71 @@
+#include "writer/bulk_window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+constexpr Duration kMinCalibrationTime = 20ms;
+constexpr int64_t kMinCalibrationPieceCount = 4;
+// The target latency is the base times this factor, plus kTargetQueueTime.
+constexpr double kTargetOverBaseLatency = 1.25;
+constexpr Duration kTargetQueueTime = 250us;
+// Each round scales the window by the target over the latency, within these factors. The increment
+// makes the windows of volumes that share a queue converge.
+constexpr double kMinWindowFactor = 0.5;
+constexpr double kMaxWindowFactor = 1.25;
+constexpr double kWindowIncrementBlocks = 1;
+
+}  // namespace
+
+bool BulkWindow::HasSmallNeighbors() const {
+  return std::ranges::any_of(members_, [](const auto& member) {
+    return member->IsFollowing() && member->GetProgress().has_small_requests != 0;
+  });
+}
+
+uint64_t BulkWindow::GetFreeBulkBlocks(uint64_t in_flight_blocks) {
+  const TimePoint now = loop_.GetTime();
+  const bool was_active = std::exchange(is_active_, HasSmallNeighbors());
+  if (!is_active_) return UINT64_MAX;
+  if (!was_active || now >= next_calibration_time_) {
+    // The offset keeps a calibration out of the WritePacer's probes.
+    const Duration period_time = (loop_.GetUnixTime() + kLoadPeriod / 2) % kLoadPeriod;
+    next_calibration_time_ = now + kLoadPeriod - period_time;
+    is_calibrating_ = true;
+    round_ = {.start_time = now};
+  }
+  const uint64_t limit_blocks =
+      is_calibrating_ ? kBulkBlocks : RoundDown(static_cast<uint64_t>(window_blocks_), kBulkBlocks);
+  if (in_flight_blocks < limit_blocks) return limit_blocks - in_flight_blocks;
+  round_.was_window_full = true;
+  return 0;
+}
+
+void BulkWindow::RecordPieceCompletion(TimePoint send_time) {
+  if (send_time < round_.start_time) return;
+  const TimePoint now = loop_.GetTime();
+  ++round_.piece_count;
+  round_.total_latency += now - send_time;
+  const Duration latency = std::max(round_.total_latency / round_.piece_count, Duration(1));
+  if (is_calibrating_) {
+    if (round_.piece_count < kMinCalibrationPieceCount ||
+        now - round_.start_time < kMinCalibrationTime) {
+      return;
+    }
+    is_calibrating_ = false;
+    const Duration previous = std::exchange(last_calibration_latency_, latency);
+    base_latency_ = previous == Duration::zero() ? latency : std::min(previous, latency);
+  } else {
+    if (static_cast<double>((round_.piece_count + 1) * kBulkBlocks) <= window_blocks_) return;
+    const double factor = (base_latency_ * kTargetOverBaseLatency + kTargetQueueTime) / latency;
+    if (factor < 1 || round_.was_window_full) {
+      window_blocks_ = window_blocks_ * std::clamp(factor, kMinWindowFactor, kMaxWindowFactor);
+      window_blocks_ = std::max<double>(window_blocks_ + kWindowIncrementBlocks, kBulkBlocks);
+    }
+  }
+  round_ = {.start_time = now};
+}
+
+}  // namespace walbd
