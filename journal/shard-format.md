@@ -29,8 +29,8 @@ A delta page serves 32 extents, which may now belong to eight shards.
 | Allocate groups of 32 extents to a shard | Free space is stranded in units of 127 MiB, and a move needs groups that hold one replica |
 | **A set of delta pages for each shard** | Built. Each set takes 1/32,512 of the device from the checkpoint logs |
 
-The logs have at most 2 GiB, so a device above 7.9 TiB gets fewer than eight shards. A larger region would need a format that release 0.3 refuses, and a mixed cluster still
-formats stores. Stores that are formatted at version 4 could lift that limit later.
+The logs have at most 2 GiB. The first layout therefore gave a device above 7.9 TiB fewer shards, and one of 20 TiB only three. Larger logs would have helped only new stores, and release 0.3 refuses
+them. A large device instead gives its last extents to the further shards, 0.04% of its capacity at 20 TiB. The lowest extent is allocated first, so they are free unless the store has been nearly full.
 
 A shard's delta page keeps stale entries for extents that it has freed. The single store evicted those harmlessly to the free extent's home page. With shards that would destroy another shard's
 checksums, so a recovery marks every extent that the shard does not map as removed, and a freed extent waits for a compaction that may be writing it.
@@ -50,8 +50,10 @@ A format followed by the split and the opening of eight shards is the only way t
 ## Failures
 
 - **The recoveries run together, with barriers.** Opening shard 0 first would need a second pass over every journal, whose read errors could differ from the first.
-- **A sum of progress is not enough.** If an idle shard loses its last batch, the later writes of a busy one raise the sum past the published value. One journal had no such gap. Each checkpoint
-  therefore lists the progress of all shards. What remains undetectable is a batch that reverts to its earlier content and is newer than every other shard's last checkpoint, normally 100 ms, while those shards have written more than it since the publication.
+- **A sum of progress is not enough.** If an idle shard loses its last batch, the later writes of a busy one raise the sum past the published value. One journal had no such gap. The first version only listed the progress of all shards in each
+  checkpoint, which still missed a batch that was published before the next checkpoint. The record in etcd and the receipts now have each shard's position too. The list in the checkpoints stays: in one journal, the batches of other
+  replicas prove an idle replica's last batch durable before any publication. What [remains undetectable](journal-stamps.md#what-remains-undetectable) is a batch that reverts to its earlier content and is newer than both the last publication and
+  every other shard's last checkpoint.
 - **A failed flush is reported once**, perhaps to another shard. A sync polls the other shards' counters of started and finished flushes, which keeps wakeups off their write path.
 - **A check for space and the allocation are two steps.** The check withholds the extents until the end of the loop's iteration. A shard that is refused retries after 20 ms, since nothing wakes it.
 

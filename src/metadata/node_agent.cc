@@ -19,7 +19,8 @@ NodeAgent::NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record,
   tasks_.Spawn(RunPublisher());
 }
 
-void NodeAgent::UpdateProgress(uint64_t store_id, StoreProgress progress, const StoreClaim& claim) {
+void NodeAgent::UpdateProgress(uint64_t store_id, const StoreProgress& progress,
+                               const StoreClaim& claim) {
   if (yielded_store_ids_.contains(store_id)) return;
   const auto [held, is_new_store] = held_stores_.try_emplace(store_id, claim);
   if (std::exchange(held->second.progress, progress) != progress || is_new_store) {

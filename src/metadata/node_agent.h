@@ -38,7 +38,8 @@ class NodeAgent {
 
   // Schedules publication, at most once per kPublishInterval, if `progress` is ahead of the last
   // value. A published value never decreases. `claim` is the same in each call for a store.
-  void UpdateProgress(uint64_t store_id, StoreProgress progress, const StoreClaim& claim = {});
+  void UpdateProgress(uint64_t store_id, const StoreProgress& progress,
+                      const StoreClaim& claim = {});
   // Records that a store has failed, so that the controller replaces its replicas.
   void ReportStoreFailure(uint64_t store_id, const Error& error);
   // Records the format version that a store has reached.

@@ -152,6 +152,8 @@ Json FormatFields(const ProgressRecord& record) {
     stores.push_back({{"id", FormatId(store_id)},
                       {"boot_count", progress.boot_count},
                       {"durable_position", progress.durable_position}});
+    if (!progress.shard_positions.empty())
+      stores.back()["shard_positions"] = progress.shard_positions;
     if (const auto claim = record.claims.find(store_id); claim != record.claims.end()) {
       stores.back()["claim"] = FormatClaim(claim->second);
     }
@@ -166,6 +168,10 @@ void ParseFields(JsonView json, ProgressRecord& record) {
     StoreProgress& progress = record.stores[store_id];
     progress.boot_count = ParseUnsigned(GetField(store, "boot_count"));
     progress.durable_position = ParseUnsigned(GetField(store, "durable_position"));
+    if (const auto positions = FindField(store, "shard_positions")) {
+      for (const JsonView position : ParseArray(*positions))
+        progress.shard_positions.push_back(ParseUnsigned(position));
+    }
   }
 }
 

@@ -22,10 +22,17 @@ Status ValidateName(std::string_view kind, std::string_view name) {
                    kMaxNameLength);
 }
 
-void ProgressRecord::MergeProgress(uint64_t store_id, StoreProgress progress) {
+void ProgressRecord::MergeProgress(uint64_t store_id, const StoreProgress& progress) {
   StoreProgress& known = stores[store_id];
-  known = {std::max(known.boot_count, progress.boot_count),
-           std::max(known.durable_position, progress.durable_position)};
+  std::vector<uint64_t>& positions = known.shard_positions;
+  if (positions.size() == progress.shard_positions.size()) {
+    std::ranges::transform(positions, progress.shard_positions, positions.begin(),
+                           std::ranges::max);
+  } else if (progress.boot_count >= known.boot_count) {
+    positions = progress.shard_positions;  // The store was split, or restored from before that.
+  }
+  known.boot_count = std::max(known.boot_count, progress.boot_count);
+  known.durable_position = std::max(known.durable_position, progress.durable_position);
 }
 
 }  // namespace walbd

@@ -111,7 +111,7 @@ struct StoreClaim {
 // The progress of every store that one node has served, by store id.
 struct ProgressRecord {
   // Keeps the maximum of each field.
-  void MergeProgress(uint64_t store_id, StoreProgress progress);
+  void MergeProgress(uint64_t store_id, const StoreProgress& progress);
 
   std::map<uint64_t, StoreProgress> stores;
   std::map<uint64_t, StoreClaim> claims;  // Of some of those. Release 0.1 drops them.

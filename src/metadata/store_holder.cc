@@ -65,8 +65,9 @@ Task<Status> CommitStoreClaim(KeyValueStore& metadata, uint64_t store_id, StoreH
   co_return Status();
 }
 
-bool IsSuperseded(const StoreClaim& claim, StoreProgress progress, const StoreHolder& holder) {
-  const auto get_rank = [](const StoreClaim& ranked_claim, StoreProgress ranked_progress) {
+bool IsSuperseded(const StoreClaim& claim, const StoreProgress& progress,
+                  const StoreHolder& holder) {
+  const auto get_rank = [](const StoreClaim& ranked_claim, const StoreProgress& ranked_progress) {
     return std::tuple(ranked_claim.adoption_count, ranked_progress.durable_position,
                       ranked_claim.boot_count);
   };

@@ -38,7 +38,8 @@ Task<Status> CommitStoreClaim(KeyValueStore& metadata, uint64_t store_id, StoreH
 // Whether a running store with `claim` and `progress` must yield to `holder`. After an adoption it
 // must. Otherwise etcd was lost or restored, or both have one name and address, and the disk that
 // is behind is the old copy.
-bool IsSuperseded(const StoreClaim& claim, StoreProgress progress, const StoreHolder& holder);
+bool IsSuperseded(const StoreClaim& claim, const StoreProgress& progress,
+                  const StoreHolder& holder);
 
 // Whether the store answers at its address, which may be empty.
 Task<bool> IsStoreAnswering(StoreClient& client, StoreAddress store);

@@ -59,11 +59,10 @@ std::string_view FindRefusalCause(const StoreClaimant& claimant, const StoreHold
   if (disk.holder && disk.holder->adoption_count < holder.claim.adoption_count) {
     return "it has adopted the store since this disk last ran";
   }
-  const StoreProgress progress = disk.inspection.progress;
+  const StoreProgress& progress = disk.inspection.progress;
   const uint64_t last_boot_count = std::max(holder.claim.boot_count, holder.progress.boot_count);
   if (disk_names_claimant && progress.boot_count > last_boot_count) return "";
-  if (progress.boot_count < holder.progress.boot_count ||
-      progress.durable_position < holder.progress.durable_position) {
+  if (progress.IsBehind(holder.progress)) {
     return "this disk is an old copy of its disk";
   }
   if (disk.inspection.was_closed_cleanly && progress.boot_count == last_boot_count) return "";

@@ -2,6 +2,7 @@
 
 // What a store reports about itself and its replicas.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -13,16 +14,32 @@
 
 namespace walbd {
 
-// Compared with the value last published in etcd to detect a disk restored from an old copy. Both
-// fields only grow over the life of a store.
+// Compared with the value last published in etcd to detect a disk restored from an old copy. All
+// numbers only grow over the life of a store.
 struct StoreProgress {
   uint64_t boot_count = 0;
   uint64_t durable_position = 0;
+  // The terms of `durable_position`, if the store has several shards. The sum alone would let the
+  // writes of one shard hide that another has lost some.
+  std::vector<uint64_t> shard_positions;
+
+  // Whether the sum or any shard's position is below that of `other`.
+  bool HasPositionBehind(const StoreProgress& other) const {
+    for (size_t index = 0; index < std::min(shard_positions.size(), other.shard_positions.size());
+         ++index) {
+      if (shard_positions[index] < other.shard_positions[index]) return true;
+    }
+    return durable_position < other.durable_position;
+  }
+  bool IsBehind(const StoreProgress& other) const {
+    return boot_count < other.boot_count || HasPositionBehind(other);
+  }
 
   bool operator==(const StoreProgress&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.boot_count, self.durable_position);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(55, self.shard_positions); }
 };
 
 struct StoreStatistics {

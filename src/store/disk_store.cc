@@ -1,6 +1,7 @@
 #include "store/disk_store.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "store/replica_mover.h"
@@ -79,15 +80,16 @@ Task<> DiskStore::ScrubMetadata() {
 
 StoreProgress DiskStore::GetProgress() const {
   StoreProgress progress{.boot_count = boot_count_, .durable_position = GetShardProgress()};
-  for (uint32_t index = 0; index < GetShardCount(); ++index) {
-    if (index != core_.shard_index) progress.durable_position += shared_.GetProgress(index);
-  }
+  if (GetShardCount() == 1) return progress;
+  std::vector<uint64_t>& positions = progress.shard_positions = shared_.ListProgress();
+  positions[core_.shard_index] = GetShardProgress();
+  progress.durable_position = std::accumulate(positions.begin(), positions.end(), uint64_t{0});
   return progress;
 }
 
 StoreStatistics DiskStore::GetStatistics() const {
   StoreStatistics statistics = core_.statistics;
-  const uint64_t extent_count = core_.superblock.extent_count;
+  const uint64_t extent_count = core_.superblock.GetDataExtentCount();
   const Journal& journal = core_.journal;
   statistics.capacity_bytes = extent_count * kExtentSize;
   statistics.reserved_bytes = core_.PublishReservation() * kExtentSize;
@@ -125,7 +127,7 @@ StoreStatistics DiskStore::GetStatistics() const {
 std::string DiskStore::DescribeSpaceShortage() const {
   if (core_.device.IsWaitingForSpace()) return "its file system is full";
   const bool is_full = shared_.extents.GetSpareCount() == 0 &&
-                       core_.PublishReservation() > core_.superblock.extent_count;
+                       core_.PublishReservation() > core_.superblock.GetDataExtentCount();
   return is_full ? "it is overcommitted and full" : "";
 }
 

@@ -83,7 +83,8 @@ Task<Status> EraseSignaturesInUnusedSpace(Device& device, Superblock superblock,
   static_assert(kTrailerSize <= kExtentSize, "only the last extent can be in the trailer");
   uint64_t trailer_start = device.GetSize() - kTrailerSize;
   const uint64_t extents_end = superblock.GetExtentOffset(superblock.extent_count);
-  if (extents_end > trailer_start && !pool.IsFree(superblock.extent_count - 1)) {
+  if (extents_end > trailer_start && superblock.metadata_extent_count == 0 &&
+      !pool.IsFree(superblock.extent_count - 1)) {
     spdlog::warn(
         "store {:016x} has data in its last 2 MiB, so a RAID signature may remain there; if "
         "`wipefs DEVICE` lists one, drain the node and run `walbd node format --force`",

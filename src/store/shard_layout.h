@@ -14,8 +14,9 @@ inline constexpr uint64_t kMinShardLogSize = 4 * kMiB;
 
 // Returns `superblock`, which has one shard, with as many shards as `options` and its geometry
 // allow, such that shard 0 can hold `replica_count` replicas. Returns nothing if that is one shard.
+// It takes up to `spare_extent_count` last extents if the checkpoint logs are too small.
 std::optional<Superblock> PlanShards(const Superblock& superblock, uint64_t replica_count,
-                                     const StoreOptions& options);
+                                     uint64_t spare_extent_count, const StoreOptions& options);
 
 // Whether the regions of all shards of `superblock` have legal sizes.
 bool HasValidShardLayout(const Superblock& superblock);

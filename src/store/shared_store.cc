@@ -55,6 +55,8 @@ void SharedStore::SetFindings(uint32_t shard_index, ShardFindings findings) {
 StoreFindings SharedStore::MergeFindings() const {
   const std::scoped_lock lock(mutex_);
   StoreFindings merged{.progress = {.boot_count = UINT64_MAX}};
+  const std::vector<uint64_t> published_positions =
+      options.published_progress.value_or(StoreProgress()).shard_positions;
   for (size_t index = 0; index < findings_.size(); ++index) {
     const ShardFindings& shard = findings_[index];
     const uint64_t own_progress = shard.state.position + shard.state.progress_offset;
@@ -63,11 +65,14 @@ StoreFindings SharedStore::MergeFindings() const {
       if (index < witness.witnessed_progress.size())
         progress = std::max(progress, witness.witnessed_progress[index]);
     }
+    merged.is_behind_witness |= progress > own_progress;
+    if (findings_.size() > 1) merged.progress.shard_positions.push_back(own_progress);
+    if (findings_.size() > 1 && index < published_positions.size())
+      progress = std::max(progress, published_positions[index]);
     merged.progress.boot_count = std::min(merged.progress.boot_count, shard.state.boot_count);
     merged.progress.durable_position += own_progress;
     merged.max_boot_count = std::max(merged.max_boot_count, shard.state.boot_count);
     merged.shard_progress.push_back(progress);
-    merged.is_behind_witness |= progress > own_progress;
     merged.damage = std::max(merged.damage, shard.damage);
     merged.has_read_error |= shard.has_read_error;
     merged.is_closed &= shard.state.is_closed;

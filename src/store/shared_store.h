@@ -32,7 +32,8 @@ struct ShardFindings {
 struct StoreFindings {
   StoreProgress progress;  // With the lowest boot count.
   uint64_t max_boot_count = 0;
-  // Of each shard: the higher of its own progress and what another shard has witnessed.
+  // Of each shard: the highest of its own progress, what another shard has witnessed, and what
+  // was published.
   std::vector<uint64_t> shard_progress;
   bool is_behind_witness = false;
   JournalDamage damage = JournalDamage::kNone;
@@ -45,10 +46,10 @@ struct StoreFindings {
 // thread-safe.
 class SharedStore {
  public:
-  SharedStore(Superblock stored_superblock, const StoreOptions& store_options)
+  SharedStore(Superblock stored_superblock, StoreOptions store_options)
       : superblock(std::move(stored_superblock)),
-        options(store_options),
-        extents(superblock.extent_count),
+        options(std::move(store_options)),
+        extents(superblock.GetDataExtentCount()),
         findings_(superblock.GetShardCount()) {}
 
   // A barrier for the steps of the opening. It resumes when every shard has called it as often as

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "store/device_handle.h"
 #include "store/disk_store.h"
 #include "store/foreign_signatures.h"
+#include "store/replica_loader.h"
 #include "store/shard_layout.h"
 
 namespace walbd {
@@ -17,6 +19,21 @@ namespace {
 
 bool IsOutOfSpace(const Status& status) {
   return !status && status.error().code == ErrorCode::kNoSpace;
+}
+
+// Returns how many last extents no checkpoint uses and no replica has been promised.
+uint64_t CountSpareLastExtents(const StoreCore& core) {
+  CheckpointedExtents extents;
+  for (const auto& replica : core.replicas) WALBD_CHECK(ListExtents(*replica, extents));
+  const Roaring used_extents = extents.mapped | extents.spill | extents.preserved;
+  const uint64_t extent_count = core.superblock.extent_count;
+  const double reserved_count =
+      static_cast<double>(core.PublishReservation()) / core.shared->options.overcommit_ratio;
+  const uint64_t needed_count =
+      std::max<uint64_t>(used_extents.isEmpty() ? 0 : used_extents.maximum() + 1,
+                         static_cast<uint64_t>(std::ceil(reserved_count)));
+  return std::min(extent_count - std::min(extent_count, needed_count),
+                  core.shared->extents.GetSpareCount());
 }
 
 // Returns the split of the store on `device`, or nothing if it keeps its single shard for now.
@@ -113,9 +130,7 @@ Task<Status> DiskStore::Boot() {
   const StoreFindings& findings = recovered->store;
   const JournalState& state = recovered->shard.state;
   const StoreProgress expected = shared_.options.published_progress.value_or(StoreProgress());
-  const bool is_old_copy = findings.progress.boot_count < expected.boot_count ||
-                           findings.progress.durable_position < expected.durable_position ||
-                           findings.is_behind_witness;
+  const bool is_old_copy = findings.progress.IsBehind(expected) || findings.is_behind_witness;
   const JournalDamage damage = std::max(findings.damage, GetJournalDamage());
   const bool has_lost_batch = damage == JournalDamage::kDurableBatch;
   const bool is_suspect = is_old_copy || has_lost_batch;
@@ -170,7 +185,8 @@ std::optional<Superblock> DiskStore::PlanSplit() const {
   if (GetShardCount() > 1) return std::nullopt;
   Superblock superblock = shared_.superblock;
   superblock.format_version = GetFormatVersion();
-  return PlanShards(superblock, core_.replicas.size(), shared_.options);
+  return PlanShards(superblock, core_.replicas.size(), CountSpareLastExtents(core_),
+                    shared_.options);
 }
 
 Task<Status> DiskStore::PrepareSplit(std::optional<StoreSplit>& split) {
@@ -194,7 +210,7 @@ Task<Result<std::shared_ptr<SharedStore>>> PrepareStore(EventLoop& loop, Device&
   if (!superblock) co_return std::unexpected(superblock.error());
   Superblock raised = *superblock;
   raised.format_version = std::max(raised.format_version, options.min_format_version);
-  if (raised.GetShardCount() == 1 && PlanShards(raised, 0, options)) {
+  if (raised.GetShardCount() == 1 && PlanShards(raised, 0, raised.extent_count, options)) {
     const auto shared = std::make_shared<SharedStore>(*superblock, options);
     const Status status = co_await SplitStore(loop, device, shared);
     superblock = co_await ReadSuperblockAndYield(loop, device);

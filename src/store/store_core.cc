@@ -57,7 +57,7 @@ uint64_t StoreCore::PublishReservation() const {
 
 Status StoreCore::TryReserve(uint64_t extent_count) const {
   const auto limit =
-      static_cast<uint64_t>(superblock.extent_count * shared->options.overcommit_ratio);
+      static_cast<uint64_t>(superblock.GetDataExtentCount() * shared->options.overcommit_ratio);
   const uint64_t total =
       shared->extents.TryReserve(shard_index, CountPromisedExtents(*this) + extent_count, limit);
   if (total <= limit) return {};

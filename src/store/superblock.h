@@ -58,11 +58,15 @@ struct Superblock {
   std::vector<std::string> required_features;     // See protocol/required_features.h.
   uint32_t further_shard_count = 0;               // The shards after shard 0.
   uint64_t further_shard_log_size = 0;            // What each of them takes from each mirror.
+  // If it is not 0, the further shards have their slices in this many last extents instead.
+  uint32_t metadata_extent_count = 0;
   // Set in a shard's view (store/shard_layout.h), which is never stored. The sizes of the journal
   // and of the checkpoint log, and all offsets, are then those of the shard.
   std::optional<ShardRegions> shard;
 
   uint32_t GetShardCount() const { return further_shard_count + 1; }
+  // The extents that replicas may use.
+  uint32_t GetDataExtentCount() const { return extent_count - metadata_extent_count; }
   uint32_t GetShardIndex() const { return shard ? shard->index : 0; }
   uint64_t GetMaxReplicaCount() const {
     return shard ? shard->max_replica_count : checkpoint_log_size / kCheckpointLogBytesPerReplica;
@@ -106,6 +110,7 @@ struct Superblock {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(55, self.further_shard_count);
     visit(56, self.further_shard_log_size);
+    visit(57, self.metadata_extent_count);
     visit(200, self.required_features);
   }
 };

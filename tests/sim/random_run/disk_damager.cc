@@ -247,8 +247,7 @@ bool DiskDamager::IsBehindPublishedProgress(const DiskImage& image, uint64_t dis
   const std::optional<RecoveredStore> recovered = RecoverStore(image, disk_size);
   if (!recovered) return true;
   const std::optional<StoreProgress> published = cluster_.GetPublishedProgress(recovered->store_id);
-  return published && (recovered->progress.boot_count < published->boot_count ||
-                       recovered->progress.durable_position < published->durable_position);
+  return published && recovered->progress.IsBehind(*published);
 }
 
 }  // namespace walbd::sim

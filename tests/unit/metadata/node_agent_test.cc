@@ -11,7 +11,8 @@ constexpr uint64_t kStoreId = 0x51;
 
 class NodeAgentTest : public SimulatedFixture {
  protected:
-  void StartAgent(const std::string& name, StoreProgress progress, uint64_t store_id = kStoreId) {
+  void StartAgent(const std::string& name, const StoreProgress& progress,
+                  uint64_t store_id = kStoreId) {
     agent_.emplace(loop_, store_, MakeNodeRecord(name, store_id));
     agent_->UpdateProgress(store_id, progress);
     Await(agent_->WaitUntilPublished());
@@ -47,6 +48,19 @@ TEST_F(NodeAgentTest, StartPublishesAndCleanStopRevokesOnlyTheLease) {
   EXPECT_EQ(GetProgress(), (StoreProgress{1, 20}));
   EXPECT_FALSE(GetNode().is_live);
   EXPECT_EQ(GetNode().record, MakeNodeRecord("node0", kStoreId));
+}
+
+TEST_F(NodeAgentTest, PositionOfEachShardIsPublishedAndNeverDecreases) {
+  StartAgent("node0", {1, 10});
+  ASSERT_TRUE(Await(agent_->Stop()));
+  StartAgent("node0", {2, 30, {10, 20}});
+  EXPECT_EQ(GetProgress(), (StoreProgress{2, 30, {10, 20}}));
+  ASSERT_TRUE(Await(agent_->Stop()));
+  StartAgent("node0", {3, 45, {40, 5}});
+  EXPECT_EQ(GetProgress(), (StoreProgress{3, 45, {40, 20}}));
+  ASSERT_TRUE(Await(agent_->Stop()));
+  StartAgent("node0", {4, 50});  // A copy from before the split.
+  EXPECT_EQ(GetProgress(), (StoreProgress{4, 50}));
 }
 
 TEST_F(NodeAgentTest, ProgressOutlivesTheLeaseAndNeverDecreases) {

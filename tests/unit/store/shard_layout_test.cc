@@ -8,7 +8,12 @@ namespace walbd {
 namespace {
 
 constexpr uint64_t kTebibyte = 1024 * kGiB;
-constexpr StoreOptions kShardedOptions{.max_shard_count = kMaxShardCount};
+
+std::optional<Superblock> PlanMaxShards(const Superblock& superblock, uint64_t replica_count,
+                                        uint64_t spare_extent_count = UINT32_MAX) {
+  return PlanShards(superblock, replica_count, spare_extent_count,
+                    {.max_shard_count = kMaxShardCount});
+}
 
 // The geometry of a format.
 Superblock MakeSuperblock(uint64_t device_size, uint64_t journal_size = 2 * kGiB) {
@@ -19,19 +24,27 @@ Superblock MakeSuperblock(uint64_t device_size, uint64_t journal_size = 2 * kGiB
 }
 
 uint32_t CountPlannedShards(const Superblock& superblock, uint64_t replica_count = 0) {
-  return PlanShards(superblock, replica_count, kShardedOptions)
-      .value_or(superblock)
-      .GetShardCount();
+  return PlanMaxShards(superblock, replica_count).value_or(superblock).GetShardCount();
 }
 
-TEST(ShardLayoutTest, ShardCountFollowsTheJournalAndTheDeviceSize) {
+TEST(ShardLayoutTest, ShardCountFollowsTheJournalSize) {
   EXPECT_EQ(CountPlannedShards(MakeSuperblock(16 * kGiB, 64 * kMiB)), 1U);
   EXPECT_EQ(CountPlannedShards(MakeSuperblock(16 * kGiB, 256 * kMiB)), 4U);
   EXPECT_EQ(CountPlannedShards(MakeSuperblock(16 * kGiB)), 8U);
-  EXPECT_EQ(CountPlannedShards(MakeSuperblock(7 * kTebibyte)), 8U);
-  EXPECT_EQ(CountPlannedShards(MakeSuperblock(14 * kTebibyte)), 4U);
-  EXPECT_EQ(CountPlannedShards(MakeSuperblock(28 * kTebibyte)), 2U);
-  EXPECT_EQ(CountPlannedShards(MakeSuperblock(64 * kTebibyte)), 1U);
+  for (const uint64_t size : {7, 14, 20, 64, 256})
+    EXPECT_EQ(CountPlannedShards(MakeSuperblock(size * kTebibyte)), 8U) << size;
+}
+
+TEST(ShardLayoutTest, OnlyALargeDeviceGivesUpExtentsAndOnlySpareOnes) {
+  EXPECT_EQ(PlanMaxShards(MakeSuperblock(7 * kTebibyte), 0).value().metadata_extent_count, 0U);
+  const Superblock superblock = MakeSuperblock(20 * kTebibyte);
+  const uint32_t extent_count = PlanMaxShards(superblock, 0).value().metadata_extent_count;
+  EXPECT_GT(extent_count, 0U);
+  EXPECT_LT(extent_count, superblock.extent_count / 2000);
+  EXPECT_EQ(PlanMaxShards(superblock, 0, extent_count - 1).value().GetShardCount(), 7U);
+  const Superblock planned = PlanMaxShards(superblock, 0, 0).value();
+  EXPECT_EQ(planned.GetShardCount(), 3U);
+  EXPECT_EQ(planned.metadata_extent_count, 0U);
 }
 
 TEST(ShardLayoutTest, StoreOfAnEarlierFormatVersionHasOneShard) {
@@ -44,7 +57,7 @@ TEST(ShardLayoutTest, FirstShardHoldsEveryExistingReplicaAndTheTotalLimitIsKept)
   const Superblock superblock = MakeSuperblock(16 * kGiB);
   ASSERT_EQ(superblock.GetMaxReplicaCount(), 512U);
   for (const uint64_t replica_count : {0, 64, 65, 300, 504}) {
-    const Superblock planned = PlanShards(superblock, replica_count, kShardedOptions).value();
+    const Superblock planned = PlanMaxShards(superblock, replica_count).value();
     EXPECT_GE(MakeShardView(planned, 0).GetMaxReplicaCount(), replica_count);
     uint64_t total_count = 0;
     for (uint32_t index = 0; index < planned.GetShardCount(); ++index)
@@ -54,10 +67,10 @@ TEST(ShardLayoutTest, FirstShardHoldsEveryExistingReplicaAndTheTotalLimitIsKept)
   EXPECT_EQ(CountPlannedShards(superblock, 505), 1U);
 }
 
-TEST(ShardLayoutTest, RegionsOfTheShardsAreDisjointAndInsideTheOldOnes) {
+TEST(ShardLayoutTest, RegionsOfTheShardsAreDisjoint) {
   for (const uint64_t device_size : {16 * kGiB, kTebibyte + 5 * kGiB, 14 * kTebibyte}) {
     const Superblock superblock = MakeSuperblock(device_size);
-    const Superblock planned = PlanShards(superblock, 100, kShardedOptions).value();
+    const Superblock planned = PlanMaxShards(superblock, 100).value();
     std::vector<RingRegion> regions;
     for (uint32_t index = 0; index < planned.GetShardCount(); ++index) {
       const Superblock view = MakeShardView(planned, index);
@@ -74,7 +87,12 @@ TEST(ShardLayoutTest, RegionsOfTheShardsAreDisjointAndInsideTheOldOnes) {
       for (uint64_t group = 0; index > 0 && group < view.GetGroupCount(); ++group)
         regions.push_back({view.GetDeltaPageOffset(group), kBlockSize});
     }
-    regions.push_back({superblock.GetChecksumPageOffset(0), 0});
+    const uint64_t pages_offset = superblock.GetChecksumPageOffset(0);
+    regions.push_back(
+        {pages_offset, superblock.GetExtentOffset(planned.GetDataExtentCount()) - pages_offset});
+    const uint32_t end_extent =
+        superblock.extent_count - (planned.metadata_extent_count > 0 ? 1 : 0);
+    regions.push_back({superblock.GetExtentOffset(end_extent), 0});
     std::ranges::sort(regions, {}, &RingRegion::offset);
     EXPECT_EQ(regions.front().offset, kHeaderRegionSize);
     EXPECT_EQ(regions.back().size, 0U);
@@ -84,10 +102,15 @@ TEST(ShardLayoutTest, RegionsOfTheShardsAreDisjointAndInsideTheOldOnes) {
 }
 
 TEST(ShardLayoutTest, IllegalLayoutIsRejected) {
-  const Superblock planned = PlanShards(MakeSuperblock(kTebibyte), 0, kShardedOptions).value();
+  const Superblock planned = PlanMaxShards(MakeSuperblock(kTebibyte), 0).value();
   for (const uint32_t count : {kMaxShardCount, UINT32_MAX}) {
     Superblock changed = planned;
     changed.further_shard_count = count;
+    EXPECT_FALSE(HasValidShardLayout(changed)) << count;
+  }
+  for (const uint32_t count : {1U, UINT32_MAX}) {
+    Superblock changed = planned;
+    changed.metadata_extent_count = count;
     EXPECT_FALSE(HasValidShardLayout(changed)) << count;
   }
   for (const uint64_t size : {uint64_t{0}, 8 * kMiB, 64 * kMiB + kBlockSize, kGiB}) {

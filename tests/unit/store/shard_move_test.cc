@@ -162,6 +162,26 @@ TEST_P(SplitTest, SuperblockThatMissedItDoesNotOpenTheEarlierState) {
 INSTANTIATE_TEST_SUITE_P(FormatVersions, SplitTest,
                          testing::Range(kFirstFormatVersion, kFormatVersion + 1));
 
+TEST(LargeSplitTest, DeviceOf20TebibytesGetsEveryShardDespiteAPowerCut) {
+  StoreHarness harness({.device_size = 20 * kGiB * 1024,
+                        .format_version = kIntegrityFormatVersion,
+                        .shard_count = kMaxShardCount});
+  const ReplicaSummary expected = PopulateReplica(harness);
+  const uint64_t old_capacity = harness.store->GetStatistics().capacity_bytes;
+  harness.store_options.min_format_version = kFormatVersion;
+  std::vector<sim::DiskImage> images = harness.CollectWriteCrashImages([&] { harness.Restart(); });
+  for (size_t index = 0; index < images.size(); index += 37) {
+    harness.RestartFromImage(std::move(images[index]));
+    ASSERT_EQ(harness.GetShardCount(), kMaxShardCount);
+    MoveReplicaTo(harness, 1 + index % (kMaxShardCount - 1));
+    harness.Restart();
+    ASSERT_TRUE(SummarizeReplica(harness) == expected);
+  }
+  const uint64_t capacity = harness.store->GetStatistics().capacity_bytes;
+  EXPECT_EQ(old_capacity - capacity, harness.GetShardView(0).metadata_extent_count * kExtentSize);
+  EXPECT_LT(capacity, old_capacity);
+}
+
 TEST(CanSplitTest, BecomesTrueWithTheSwitchToVersion4) {
   StoreHarness harness({.format_version = kIntegrityFormatVersion, .shard_count = 2});
   EXPECT_EQ(harness.GetShardCount(), 1U);

@@ -164,11 +164,33 @@ TEST_F(ShardTest, OldCopyMarksEveryShardDespiteAPowerCutAtAnyWriteOfTheRecovery)
   EXPECT_FALSE(harness.GetReplica(4).IsSuspect());
 }
 
-// The sum of the progress alone would hide the loss behind the later writes of shard 0.
+// The later write of shard 0 raises the sum past the published one, and no checkpoint follows it.
+TEST_F(ShardTest, PublishedPositionOfAShardExposesItsLostLastBatch) {
+  CreateReplicaInEachShard();
+  const std::vector<uint8_t> old_journal = WriteLastBatchOfShard();
+  const StoreProgress published = harness.store->GetProgress();
+  harness.Append(harness.GetReplica(1), MakeWrite({0, 64}, 100));
+  harness.WaitUntilDurable(harness.GetReplica(1));
+  harness.Kill();
+  harness.disk.WriteBytes(harness.GetShardView(2).GetJournal().offset, old_journal);
+  sim::DiskImage image = harness.disk.TakeSnapshot();
+  harness.store_options.published_progress = {published.boot_count, published.durable_position};
+  harness.Restart();
+  ASSERT_EQ(CountSuspectReplicas(), 0U) << "the sum alone";
+
+  harness.store_options.published_progress = published;
+  harness.RestartFromImage(std::move(image));
+  EXPECT_EQ(CountSuspectReplicas(), kTestShardCount);
+  EXPECT_FALSE(harness.store->GetProgress().IsBehind(published));
+  harness.CreateReplica(4, 1, 2);
+  harness.Restart();
+  EXPECT_FALSE(harness.GetReplica(4).IsSuspect());
+}
+
+// The batch is newer than the last publication.
 TEST_F(ShardTest, CheckpointOfAnotherShardExposesALostLastBatch) {
   CreateReplicaInEachShard();
   const std::vector<uint8_t> old_journal = WriteLastBatchOfShard();
-  harness.store_options.published_progress = harness.store->GetProgress();
   harness.AppendStable(harness.GetReplica(1), MakeWrite({0, 64}, 100));
   harness.Flush(harness.GetReplica(1));
   harness.Kill();

@@ -74,7 +74,7 @@ Task<> CycleExtents(EventLoop& loop, ReplicaLog& log, uint32_t round_index) {
 
 class ShardStressTest : public testing::Test {
  protected:
-  ~ShardStressTest() override { std::filesystem::remove(path_); }
+  void TearDown() override { std::filesystem::remove(path_); }
 
   // Runs `round_count` rounds from `first_round_index` on, and closes the store.
   void RunStore(uint32_t first_round_index, uint32_t round_count) {
@@ -92,6 +92,7 @@ class ShardStressTest : public testing::Test {
     const auto shared = loop->RunTask(PrepareStore(*loop, *device, options)).value();
     ASSERT_EQ(GetShardCount(*shared), kShardCount);
     std::vector<std::jthread> threads;
+    threads.reserve(kShardCount);
     for (uint32_t index = 0; index < kShardCount; ++index) {
       threads.emplace_back([=, this, factory = device->Share()] {
         const std::unique_ptr<UringLoop> shard_loop = UringLoop::Create().value();
