@@ -299,6 +299,7 @@ void Replicator::SendEntries() {
     if (third_copy_delay_.IsDeferred(*member)) continue;
     if (member->SendEntries(window_, marks_)) SendCatchUp(*member);
   }
+  witness_.SendIfDue();
   SendStaleMarks();
 }
 
@@ -413,7 +414,6 @@ void Replicator::SendCatchUp(MemberSession& member) {
 }
 
 void Replicator::SendStaleMarks() {
-  witness_.SendIfDue();
   const bool is_idle =
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
   for (const auto& member : members_) {
