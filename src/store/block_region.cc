@@ -107,8 +107,14 @@ Task<> BlockRegion::DiscardFreeExtent(uint32_t extent) {
   pool_.Free(extent);
 }
 
+void BlockRegion::RemoveDisownedExtents(Roaring& extents) {
+  if (disowned_extents_.isEmpty()) return;
+  const Roaring removed_extents = extents & disowned_extents_;
+  extents -= removed_extents;
+  disowned_extents_ -= removed_extents;
+}
+
 Task<> BlockRegion::FreeExtent(uint32_t extent) {
-  if (disowned_extents_.removeChecked(extent)) co_return;
   co_await DiscardExtent(extent);
   // This shard's write must not land after that of the next owner. The caller does not wait for
   // it, because it may need the space of the caller's next discard.

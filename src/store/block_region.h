@@ -76,8 +76,10 @@ class BlockRegion {
   Task<> DiscardFreeExtent(uint32_t extent);
   // Discards and frees `extent`, to which no durable checkpoint refers.
   Task<> FreeExtent(uint32_t extent);
-  // Another shard has `extents`. The next FreeExtent of each does nothing.
+  // Another shard has `extents`. The removal of their replica must not free them.
   void DisownExtents(const Roaring& extents) { disowned_extents_ |= extents; }
+  // Takes those out of `extents`, which a durable checkpoint has released.
+  void RemoveDisownedExtents(Roaring& extents);
 
   // Registers a read of blocks, which ends when the result is called.
   auto StartRead() { return reads_.Start(); }

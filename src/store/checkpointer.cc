@@ -109,13 +109,19 @@ Task<> Checkpointer::FinishRounds() {
     // The freed spill extents return to the reserve before admission can see them as free.
     if (!round.freed_spill_extents.isEmpty()) {
       core_.region.ReturnToSpillReserve(round.freed_spill_extents.cardinality());
+      core_.region.RemoveDisownedExtents(round.freed_spill_extents);
       co_await reclaimer_.Free(round.freed_spill_extents);
     }
     RoundResult finished = std::move(round);
     pending_.pop_front();
+    core_.region.RemoveDisownedExtents(finished.freed_extents);
     // No discard of these replicas may be queued after the job that frees their extents.
-    for (uint64_t count = 0; count < finished.removed_replica_count; ++count)
+    std::vector<std::shared_ptr<ReplicaRecord>> moved_replicas;
+    for (uint64_t count = 0; count < finished.removed_replica_count; ++count) {
+      if (core_.uncheckpointed_removals.front()->has_moved)
+        moved_replicas.push_back(core_.uncheckpointed_removals.front());
       core_.uncheckpointed_removals.pop_front();
+    }
     if (finished.freed_extents.isEmpty()) {
       RunCallbacks(finished);
     } else {
@@ -123,6 +129,8 @@ Task<> Checkpointer::FinishRounds() {
       reclaimer_.Add(std::move(extents),
                      [this, finished = std::move(finished)]() mutable { RunCallbacks(finished); });
     }
+    // A moved replica is offline until this report, which must not wait for the reclaimer's queue.
+    for (const auto& replica : moved_replicas) replica->ReportDeletion();
     finished_.NotifyAll();
     on_finished_();
   }

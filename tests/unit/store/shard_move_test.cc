@@ -263,6 +263,19 @@ TEST_F(ShardMoveTest, ShardAtItsReplicaLimitRefusesAndTheSourceKeepsTheReplica) 
   EXPECT_TRUE(SummarizeReplica(harness) == expected);
 }
 
+TEST_F(ShardMoveTest, DoesNotWaitForTheDiscardsOfADeletion) {
+  harness.AppendStable(harness.CreateReplica(2, 1), MakeWrite({0, 1}, 50));
+  harness.WaitUntilDrained();
+  harness.SetDelay(sim::DiskOperation::kDiscard, harness.GetBlockRegion(), 20s);
+  bool is_deleted = false;
+  harness.store->DeleteReplica(2, [&is_deleted] { is_deleted = true; });
+  for (const uint32_t shard_index : {1, 0}) MoveReplicaTo(harness, shard_index);
+  EXPECT_FALSE(is_deleted);
+  harness.simulation.RunFor(2min);
+  EXPECT_TRUE(is_deleted);
+  EXPECT_TRUE(SummarizeReplica(harness) == expected);
+}
+
 TEST_F(ShardMoveTest, OtherReplicasOfBothShardsAreWrittenMeanwhile) {
   WriteLoad source_load(harness, harness.CreateReplica(2, 2000, 0));
   WriteLoad target_load(harness, harness.CreateReplica(3, 2000, 1));

@@ -156,6 +156,11 @@ class ShardStressTest : public testing::Test {
       log = co_await RotateReplicas(loop, shard, log->GetReplicaId());
     }
     co_await WaitForAllThreads(loop);
+    // The last discards may be in flight.
+    const TimePoint deadline = loop.GetTime() + 2min;
+    while (shard.GetStatistics().allocated_bytes > kShardCount * kExtentSize &&
+           loop.GetTime() < deadline)
+      co_await Sleep(loop, 10ms);
     EXPECT_EQ(shard.GetStatistics().allocated_bytes, kShardCount * kExtentSize);
     const Status closed = co_await shard.Close();
     EXPECT_TRUE(closed);
