@@ -74,11 +74,12 @@ and a report waits up to 0.4 s for a request's packets.
 
 | Writes/s a volume | TCP segments a write, both directions: before | After |
 |--:|--:|--:|
-| 2 | 27.0 | 18.7 |
-| 5 | 22.1 | 12.2 |
-| 25 | 8.1 | 5.2 |
+| 2 | 27.2, 26.8 | 19.6, 19.0 |
+| 5 | 22.2, 22.0 | 14.1, 13.9 |
+| 25 | 10.5, 10.6 | 8.0, 7.9 |
 
-These runs had the three changes together, and a delay of 200 ms. That failed three tests of diverged replicas, which expect a member to have the mark by then. It also shows the
+These are two alternating runs of 5 s with 50 volumes, and the three changes were measured only together. The floor is 9 segments while writes are over 40 ms apart.
+A delay of 200 ms gave 12.2 at 5 writes/s, but failed three tests of diverged replicas, which expect a member to have the mark by then. That shows the
 cost. A member that lacks the mark gives the entry up if the other copy's disk is rolled back unnoticed and no witness is left, and that window is now 150 ms instead of 50.
 An idle volume's last entry also holds up its store's flusher for that long.
 
