@@ -54,6 +54,12 @@ after it has given load away. The next report corrects both.
 New replicas are spread at once. Filling shard 0 first would keep an idle node on one thread and one connection a client, but a rising load would
 then saturate that shard for the seconds that its moves take, and end just below the threshold and not evenly spread.
 
+## A rollback
+
+One journal marked all replicas of an old disk suspect in one batch. Eight journals do not, and the first version lost the finding in a crash between
+them, because the reported replica was suspect by then and accepted no further report. That replica now journals the finding before its own mark.
+A store that starts with it marks every replica again. A property of shard 0 would have needed the same order between two threads.
+
 ## Measurements
 
 Commit fabe105f, with the relays, against d1c6e36b, which differs only in the shards. An idle 32-core EPYC, tmpfs, loopback, three alternating
@@ -100,5 +106,4 @@ its gateway's connection, at the first attach, would remove those.
 - A store that has not been split runs on one thread, without the relays. That is every store during a rolling upgrade, and one with a journal below 128 MiB.
 - A volume has one thread in each store, and its shard's part of the journal.
 - The bounds on a confined gateway's connections and unread replies hold for each shard, so they are up to eight times as large for a store.
-- After a writer reports a rollback, the other shards mark their replicas in their own journals, a moment later. A crash in between leaves those unmarked.
 - With fewer threads than shards, the journals of the other shards stay unused.

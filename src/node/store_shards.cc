@@ -105,6 +105,7 @@ Task<Status> StoreShards::StartServer(ReplicaOptions options) {
     if (!shard) co_return std::unexpected(shard.error());
     router->AddShard(*shard);
   }
+  router->ResumePendingRollback();
   co_return Status();
 }
 

@@ -78,6 +78,9 @@ struct ReplicaMetadata {
   bool has_doubtful_marks = false;
   // It was created at kFeatureFormatVersion, or HoleAuditor has finished.
   bool has_audited_holes = false;
+  // Its writer has shown that the whole store is an old copy, and the other shards may not have
+  // marked their replicas durably yet. A store that starts with it marks all replicas again.
+  bool has_pending_rollback = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -94,6 +97,7 @@ struct ReplicaMetadata {
     visit(120, self.damage);
     visit(50, self.has_doubtful_marks);
     visit(51, self.has_audited_holes);
+    visit(65, self.has_pending_rollback);
   }
 };
 

@@ -207,8 +207,25 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
       "replica {:016x} lacks writes that it acknowledged: the disk is an old copy, and "
       "every replica on it will be replaced",
       request.replica_id);
+  // A suspect replica accepts no further report, so the finding is journaled before the mark.
+  if (on_rollback_) {
+    replica.GetCore().metadata.has_pending_rollback = true;
+    replica.GetCore().SaveMetadata();
+    on_rollback_();
+  }
   MarkAllSuspect();
-  if (on_rollback_) on_rollback_();
+}
+
+void ReplicaSet::ClearPendingRollback() {
+  for (const auto& [id, replica] : replicas_) {
+    ReplicaCore& core = replica->GetCore();
+    if (std::exchange(core.metadata.has_pending_rollback, false)) core.SaveMetadata();
+  }
+}
+
+// The replicas of a shard share its journal.
+Task<> ReplicaSet::WaitUntilDurable() {
+  if (!replicas_.empty()) co_await replicas_.begin()->second->GetCore().WaitUntilDurable();
 }
 
 void ReplicaSet::MarkAllSuspect() {

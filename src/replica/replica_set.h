@@ -37,6 +37,9 @@ class ReplicaSet {
   // `on_rollback` runs when a writer has shown that the whole store is an old copy.
   void SetRollbackHandler(Callback<> on_rollback) { on_rollback_ = std::move(on_rollback); }
   void MarkAllSuspect();
+  // See ReplicaMetadata::has_pending_rollback.
+  void ClearPendingRollback();
+  Task<> WaitUntilDurable();
 
   // Stops serving a replica, and leaves its log in the store. Returns nothing unless the replica
   // exists and is movable.

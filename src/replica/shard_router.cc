@@ -41,6 +41,7 @@ ShardRouter::ShardRouter(EventLoop& loop, size_t thread_count)
 void ShardRouter::AddShard(const ShardDescription& shard) {
   const auto shard_index = static_cast<uint8_t>(shards_.size());
   shards_.push_back({shard.server, shard.max_replica_count});
+  has_pending_rollback_ |= shard.has_pending_rollback;
   for (const auto& [replica_id, volume_id] : shard.volume_ids)
     AddLocation(replica_id, {shard_index, volume_id});
 }
@@ -147,6 +148,29 @@ void ShardRouter::MarkAllReplicasSuspect() {
   for (const auto& [replica_id, move] : moves_) move->is_suspect = true;
   for (const Shard& shard : shards_)
     shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllSuspect(); });
+  tasks_.Spawn(ClearRollbackOnceDurable());
+}
+
+void ShardRouter::ResumePendingRollback() {
+  if (!has_pending_rollback_) return;
+  loop_.CountEvent("replica.rollback_marks_resumed");
+  MarkAllReplicasSuspect();
+}
+
+Task<> ShardRouter::ClearRollbackOnceDurable() {
+  // A replica that is moving is marked when it arrives. No suspect one starts to move.
+  while (!moves_.empty()) {
+    Future<> finished;
+    moves_.begin()->second->waiters.emplace_back(finished.MakeCallback());
+    co_await finished;
+  }
+  for (const Shard& shard : shards_) {
+    auto durable = shard.server.Call(
+        loop_, [](ShardServer& server) { return server.GetReplicas().WaitUntilDurable(); });
+    co_await durable;
+  }
+  for (const Shard& shard : shards_)
+    shard.server.Post([](ShardServer& server) { server.GetReplicas().ClearPendingRollback(); });
 }
 
 Future<Message> ShardRouter::Execute(size_t shard_index, ForwardedRequest request) {

@@ -36,6 +36,8 @@ class ShardRouter {
 
   // Every shard is added, in order, before any other call.
   void AddShard(const ShardDescription& shard);
+  // Follows the last AddShard, and precedes the first connection.
+  void ResumePendingRollback();
 
   void Route(ForwardedRequest request);
   // `done` gets nothing for an unknown replica.
@@ -73,6 +75,7 @@ class ShardRouter {
     std::vector<Callback<>> waiters;
   };
 
+  Task<> ClearRollbackOnceDurable();
   void RouteToReplica(uint64_t replica_id, ForwardedRequest request);
   uint8_t SelectShard(uint64_t volume_id) const;
   void AddLocation(uint64_t replica_id, Location location);
@@ -88,6 +91,7 @@ class ShardRouter {
   const size_t thread_count_;
   std::vector<Shard> shards_;
   absl::btree_map<uint64_t, Location> locations_;  // By replica id.
+  bool has_pending_rollback_ = false;              // As the shards were added.
   ShardBalancer balancer_;
   absl::btree_map<uint64_t, std::shared_ptr<Move>> moves_;  // In progress, by replica id.
   size_t moved_count_ = 0;                                  // Since `moves_` was last empty.

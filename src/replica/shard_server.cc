@@ -33,8 +33,11 @@ void ShardServer::SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index)
 
 ShardDescription ShardServer::Describe() const {
   ShardDescription description{GetHandle(), {}, store_.GetStatistics().max_replica_count};
-  for (const auto& [id, replica] : replicas_.GetReplicaMap())
-    description.volume_ids.emplace(id, replica->GetCore().metadata.layout.volume_id);
+  for (const auto& [id, replica] : replicas_.GetReplicaMap()) {
+    const ReplicaMetadata& metadata = replica->GetCore().metadata;
+    description.volume_ids.emplace(id, metadata.layout.volume_id);
+    description.has_pending_rollback |= metadata.has_pending_rollback;
+  }
   return description;
 }
 

@@ -20,6 +20,7 @@ struct ShardDescription {
   LoopHandle<ShardServer> server;
   absl::btree_map<uint64_t, uint64_t> volume_ids;  // By replica id.
   uint64_t max_replica_count = 0;
+  bool has_pending_rollback = false;  // See ReplicaMetadata.
 };
 
 // The connections and the replicas of one shard of a store. It belongs to the shard's loop. A

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "store/superblock.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -165,9 +166,8 @@ TEST_P(ShardTest, StoresGetShardsAfterTheFormatSwitchWithoutStallingAClient) {
   EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
 }
 
-TEST_P(ShardTest, RollbackThatOneShardDetectsMakesAllShardsSuspect) {
-  Scenario scenario(GetParam(), MakeShardedOptions(3));
-  ASSERT_EQ(ListUsedShards(scenario).size(), 3);
+// Leaves A down, with a copy of its disk that lacks a write of volume 1. Only its writer knows.
+void RollBackShardedDisk(Scenario& scenario) {
   Client& client = scenario.Attach(kFirstGateway, AttachMode::kClient, {}, 1);
   scenario.RunFor(5s);
   scenario.GetControllers().front().Kill();
@@ -179,10 +179,46 @@ TEST_P(ShardTest, RollbackThatOneShardDetectsMakesAllShardsSuspect) {
   node.Kill(KillMode::kCrash);
   node.GetDisk().RestoreSnapshot(old_copy);
   node.SetMetadataFaults({});
-  scenario.StartNodes({kA});
-  scenario.RunFor(2s);
+}
+
+void ExpectAllReplicasSuspect(Scenario& scenario) {
   for (size_t index = 0; index < 3; ++index)
     EXPECT_EQ(scenario.FetchReplicaStatus(kA, index).value().state, ReplicaState::kSuspect);
+}
+
+TEST_P(ShardTest, RollbackThatOneShardDetectsMakesAllShardsSuspect) {
+  Scenario scenario(GetParam(), MakeShardedOptions(3));
+  ASSERT_EQ(ListUsedShards(scenario).size(), 3);
+  RollBackShardedDisk(scenario);
+  scenario.StartNodes({kA});
+  scenario.RunFor(2s);
+  ExpectAllReplicasSuspect(scenario);
+}
+
+TEST_P(ShardTest, RollbackSurvivesAPowerCutBeforeTheOtherShardsHaveJournaledIt) {
+  Scenario scenario(GetParam(), MakeShardedOptions(3));
+  ASSERT_EQ(ListUsedShards(scenario).size(), 3);
+  const uint64_t journal_offset =
+      kHeaderRegionSize + (LocateReplica(scenario, kA, 1) * kMinJournalSize);
+  RollBackShardedDisk(scenario);
+  NodeHost& node = scenario.GetNode(kA);
+  const auto is_detected = [&] { return scenario.GetEventCount("replica.rollback_detected") > 0; };
+  node.GetDisk().GetOptions().get_extra_delay = [&](DiskOperation, uint64_t offset, uint64_t) {
+    const bool is_in_reported_shard = offset - journal_offset < kMinJournalSize;
+    return is_detected() && !is_in_reported_shard ? 10s : 0s;
+  };
+  scenario.StartNodes({kA});
+  scenario.WaitUntil("the rollback is detected", is_detected);
+  scenario.RunFor(100ms);
+  node.ClearDiskFaults();
+  // The first start repeats the marks, and the second has no need to.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    node.Kill();
+    scenario.StartNodes({kA});
+    scenario.RunFor(7s);
+    ExpectAllReplicasSuspect(scenario);
+    EXPECT_EQ(scenario.GetEventCount("replica.rollback_marks_resumed"), 1);
+  }
 }
 
 TEST_P(ShardTest, FailedWriteOfOneShardStopsTheStore) {
