@@ -37,8 +37,8 @@ class ClusterClient {
   ClusterAccess GetAccess() { return {*metadata_, stores_, layout_key_}; }
 
   // Makes a change of admin/operations.h.
-  auto Execute(auto operation) {
-    return loop_->RunTask(ExecuteOperation(GetAccess(), std::move(operation)));
+  auto Execute(const auto& operation) {
+    return loop_->RunTask(ExecuteOperation(GetAccess(), operation));
   }
   // Runs a function that takes a ClusterAccess, such as a query of controller/admin.h.
   template <typename Operation, typename... Arguments>

@@ -186,6 +186,6 @@ def test_r9_two_erased_blocks_in_a_last_batch_of_version_3_do_not_lose_a_write(n
     copy_store(image_path, path)
     with path.open("r+b") as store:
         store.seek(old_offset)
-        store.write(b"".join(blocks[offset] for offset in range(old_offset, new_offset, BLOCK_SIZE)))
+        store.writelines(blocks[offset] for offset in range(old_offset, new_offset, BLOCK_SIZE))
         store.write(b"!" * 2 * BLOCK_SIZE)  # The payload and the parity.
     check_read_while_node1_is_away(cluster, volume)

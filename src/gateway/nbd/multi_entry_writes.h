@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "protocol/log_entry.h"
+#include "protocol/writer_messages.h"
 
 namespace walbd::nbd {
 
-// The unanswered writes of one connection that commit as several log entries, so that a read can
-// show a part of them before their reply.
+// The unanswered writes of one connection that may commit as several log entries, so that a read
+// can show a part of them before their reply.
 //
 // A client sends an unanswered write again after a restart. If it had already read that write, it
 // could read it, then a later one, and then it again. So the reply to such a read follows the
@@ -20,7 +20,7 @@ class MultiEntryWrites {
  public:
   static bool IsMultiEntry(uint64_t offset, uint64_t size) {
     if (offset % kBlockSize + size <= kBlockSize) return false;
-    return size > kMaxEntryBlocks * kBlockSize || (offset | size) % kBlockSize != 0;
+    return size > kBulkBlocks * kBlockSize || (offset | size) % kBlockSize != 0;
   }
 
   // `payload` is empty for a write of zeros.

@@ -96,7 +96,7 @@ TEST_P(ReplyFormatTest, DamagedBlockIsAnIoError) {
 TEST_F(ConnectionTest, ReplyToAReadThatShowsAPartOfAWriteFollowsTheReplyToThatWrite) {
   const auto client = Attach();
   disk.is_newest_first = true;
-  for (const uint32_t write_size : {2 * kBlockSize + 1, (kMaxEntryBlocks + 1) * kBlockSize}) {
+  for (const uint32_t write_size : {2 * kBlockSize + 1, (kBulkBlocks + 1) * kBlockSize}) {
     std::ranges::fill(disk.bytes, 0);
     disk.has_quorum = false;
     const uint64_t write_cookie = client->SendWrite(0, std::string(write_size, 'a'));
