@@ -24,6 +24,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Sparse store files](sparse-files.md)
 - [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
 - [The store's thread: cost per write, long steps and restart](store-latency.md)
+- [The node's cost for each write](node-write-path.md)
 - [Erasing foreign signatures](foreign-signatures.md)
 - [Rebuilding a store that cannot be opened](damaged-store-rebuild.md)
 

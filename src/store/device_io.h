@@ -54,6 +54,11 @@ class StoreDevice {
     shard_index_ = shard_index;
   }
 
+  // Estimates the durable writes and syncs that the other shards have in flight.
+  uint64_t CountFlushesOfOtherShards() const {
+    return monitor_ != nullptr ? monitor_->CountOtherFlushes(shard_index_) : 0;
+  }
+
   // `done` receives the blocks that are still unreadable after a retry. They are filled with zeros,
   // which are not data, and which may well match a block's CRC32C.
   void Read(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);

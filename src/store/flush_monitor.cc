@@ -11,6 +11,17 @@ constexpr Duration kMaxFlushPollInterval = 10ms;
 
 }  // namespace
 
+uint64_t FlushMonitor::CountOtherFlushes(uint32_t shard_index) const {
+  uint64_t count = 0;
+  for (uint32_t index = 0; index < kMaxShardCount; ++index) {
+    if (index == shard_index) continue;
+    // It is read first, so it does not exceed the started id.
+    const uint64_t finished_end_id = shards_[index].finished_end_id;
+    count += shards_[index].started_end_id - finished_end_id;
+  }
+  return count;
+}
+
 uint64_t FlushMonitor::CountOtherNoSpaceReports(uint32_t shard_index) const {
   uint64_t count = 0;
   for (uint32_t index = 0; index < kMaxShardCount; ++index) {

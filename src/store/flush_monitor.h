@@ -28,6 +28,8 @@ class FlushMonitor {
   void SetFinishedFlushes(uint32_t shard_index, uint64_t end_id) {
     shards_[shard_index].finished_end_id.store(end_id, std::memory_order_release);
   }
+  // Estimates the flushes in flight of the shards other than `shard_index`.
+  uint64_t CountOtherFlushes(uint32_t shard_index) const;
   // A durable write found the file system full, and may have dropped unsynced writes of any shard.
   void ReportNoSpace(uint32_t shard_index) { ++shards_[shard_index].no_space_count; }
   // Returns the number of ReportNoSpace calls of the shards other than `shard_index`.

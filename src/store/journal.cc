@@ -237,8 +237,7 @@ void Journal::WhenDurable(Callback<> done) {
 void Journal::Submit() {
   if (submitted_count_ == batches_.size()) return;
   AddPendingCommits();
-  while (submitted_count_ < batches_.size() &&
-         submitted_count_ - durable_count_ < kMaxBatchesInFlight &&
+  while (submitted_count_ < batches_.size() && HasRoomForWrite() &&
          CanSubmit(batches_[submitted_count_])) {
     if (head_stamp_ != HeadStamp::kKnown && !superblock_.shard &&
         batches_[submitted_count_].IsStamped()) {
@@ -248,6 +247,15 @@ void Journal::Submit() {
     SubmitBatch(batches_[submitted_count_++]);
   }
   stamper_.StampAhead(GetHead(), GetFreeEndPosition());
+}
+
+// The last batch can still grow, so it also waits while other shards keep the device busy. Every
+// shard may have one write, whose completion then submits the next (journal/node-write-path.md).
+bool Journal::HasRoomForWrite() const {
+  size_t write_count = submitted_count_ - durable_count_;
+  if (write_count > 0 && submitted_count_ + 1 == batches_.size())
+    write_count += device_.CountFlushesOfOtherShards();
+  return write_count < kMaxBatchesInFlight;
 }
 
 // The sector after a stamped batch needs a stamp too, because recovery looks for a batch there.

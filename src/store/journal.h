@@ -123,6 +123,7 @@ class Journal {
   uint64_t GetFreeEndPosition() const {
     return RoundDown(tail_, kBlockSize) + superblock_.journal_size;
   }
+  bool HasRoomForWrite() const;
   bool CanSubmit(const Batch& batch) const;
   // No descriptor tells recovery that the sector at the head has a stamp, so a property has to.
   void RecordStampedHead();

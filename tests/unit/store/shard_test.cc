@@ -241,6 +241,27 @@ TEST_F(ShardTest, OpenForOneShardRefusesTheStore) {
   EXPECT_EQ(harness.Open().error().code, ErrorCode::kUnsupported);
 }
 
+TEST_F(ShardTest, EntriesShareAJournalWriteWhileOtherShardsKeepTheDeviceBusy) {
+  CreateReplicaInEachShard();
+  harness.WaitUntilDrained();
+  harness.disk.GetOptions().get_extra_delay = [](sim::DiskOperation, uint64_t, uint64_t) {
+    return Duration(50ms);
+  };
+  const auto count_batches_of_four_entries = [this](uint32_t shard_index) {
+    const Store& shard = harness.GetShard(shard_index);
+    const uint64_t previous_count = shard.GetStatistics().journal_batch_count;
+    for (uint64_t block = 0; block < 4; ++block) {
+      harness.Append(harness.GetReplica(shard_index + 1), MakeWrite({block, 1}, 100 + block));
+      harness.simulation.RunFor(1ms);
+    }
+    return shard.GetStatistics().journal_batch_count - previous_count;
+  };
+  EXPECT_EQ(count_batches_of_four_entries(0), 4);
+  EXPECT_EQ(count_batches_of_four_entries(1), 1);
+  harness.WaitUntilDurable(harness.GetReplica(2));
+  EXPECT_EQ(harness.GetReplica(2).GetDurableSeq(), 5);
+}
+
 // The flush of a journal write of shard 2 drops the unsynced blocks of shard 1, whose own sync
 // then succeeds.
 class SharedFlushTest : public ShardTest, public testing::WithParamInterface<ErrorCode> {};
