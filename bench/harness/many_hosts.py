@@ -104,7 +104,7 @@ def meets_latency_limit(step: Measurement, metric: str = "write_p99_ms") -> bool
 
 def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
                 measure: Callable[[float], Measurement],
-                metric: str = "write_p99_ms") -> Measurement:
+                metric: str = "write_p99_ms", search_range: float = SEARCH_RANGE) -> Measurement:
     """Returns a result of `measure` at the highest rate within the limit, or else its last one.
 
     Noise only raises latency. A probe that misses the limit without a backlog is therefore
@@ -116,7 +116,7 @@ def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
         return meets_latency_limit(step, metric) or (
             not is_overloaded(step) and meets_latency_limit(probe(rate), metric))
 
-    low_rate, high_rate = peak_rate / SEARCH_RANGE, peak_rate
+    low_rate, high_rate = peak_rate / search_range, peak_rate
     for _ in range(BISECTION_COUNT):
         rate = math.sqrt(low_rate * high_rate)
         low_rate, high_rate = (rate, high_rate) if is_within_limit(rate) else (low_rate, rate)

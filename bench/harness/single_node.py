@@ -14,6 +14,9 @@ from .steady_state import compute_prefill_passes
 
 LATENCY_METRIC = "write_p99.5_ms"  # A write waits for two nodes.
 MAX_DEFAULT_CLIENT_CORES = 12
+# The closed loop has depth 8, and is about three times the result. Far below the result the node's
+# threads sleep, so their latency does not fall with the rate.
+SEARCH_RANGE = 6
 # On loopback the sender pays for waking the receiver, so the load generator never sleeps.
 CLIENT_POLL_US = 1_000_000
 
@@ -50,7 +53,7 @@ def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
             result = load.measure(context.write_rate)
             result.conditions["rate_sustained"] = not is_overloaded(result)
         else:
-            result = search_rate(peak_rate, load.probe, load.measure, LATENCY_METRIC)
+            result = search_rate(peak_rate, load.probe, load.measure, LATENCY_METRIC, SEARCH_RANGE)
         load.finish(result)
     result.metrics["writes_per_second_at_1_ms"] = (
         result.metrics["writes_per_second"] if meets_latency_limit(result, LATENCY_METRIC) else 0)

@@ -102,13 +102,6 @@ void RecordCipher::UpdateKey() {
   DeriveKey();
 }
 
-void RecordCipher::PrefetchKey() const {
-  const auto* bytes = reinterpret_cast<const uint8_t*>(key_.get());
-  for (size_t offset = 0; offset < sizeof(ExpandedKey); offset += kCacheLineSize) {
-    __builtin_prefetch(bytes + offset);
-  }
-}
-
 uint8_t* RecordCipher::Seal(ContentType type, GatherReader& content, size_t size, uint8_t* output) {
   WALBD_CHECK(size <= kMaxContentSize);
   const size_t body_size = size + kRecordOverhead - kRecordHeaderSize;

@@ -74,9 +74,6 @@ class RecordCipher {
   // Moves to the next traffic secret, as after a KeyUpdate message.
   void UpdateKey();
 
-  // Starts to load the key into the processor's cache.
-  void PrefetchKey() const;
-
   // Writes a record with the next `size` bytes of `content` to `output`, and returns its end.
   uint8_t* Seal(ContentType type, GatherReader& content, size_t size, uint8_t* output);
   // `record` has at least kRecordOverhead bytes, and `output` has room for as many as it has.

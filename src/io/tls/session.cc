@@ -56,7 +56,6 @@ Error DescribeAlert(int alert) {
 }
 
 ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plaintext) {
-  sender_.PrefetchKey();
   const bool is_new_batch = unsent_records_.empty();
   const ByteSpan records =
       is_new_batch ? SealBatch(plaintext) : ByteSpan(unsent_records_).subspan(unsent_offset_);
@@ -117,7 +116,6 @@ ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
 Status Session::Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext,
                         size_t required_size) {
   if (has_received_close_notify_) return MakePeerClosedError();
-  receiver_.PrefetchKey();  // It arrives during the system call.
   // No more ciphertext is read than there is room for plaintext.
   const std::span<uint8_t> space = plaintext.PrepareSpace(required_size, kMaxRecordSize);
   uint8_t* const begin = GetScratch();
