@@ -4,7 +4,7 @@
 each sleep also costs the thread over 40 µs of CPU. A depth-1 write has four hand-offs and a target of 100 µs. But an idle
 cluster must use no CPU, and the tests run on two cores.
 
-[thread-pool.md](thread-pool.md#waiting) has the later changes to the rule below.
+[thread-pool.md](thread-pool.md#waiting) and [node-write-path.md](node-write-path.md#sleeping-and-polling) have the later changes to the rule below.
 
 ## Options
 
