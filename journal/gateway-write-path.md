@@ -69,8 +69,8 @@ and the higher limits raised the p99 at 50,000 writes/s from 20 ms to 120 and 91
 ## Quiet volumes
 
 With a few writes a second, most packets were not writes. After each one, every member got a commit mark at 50 ms and a release mark at 100 ms.
-Each mark and each activity report also draws a delayed TCP acknowledgement. Now the commit mark waits 150 ms, a mark that only releases waits 1 s,
-and a report waits up to 0.4 s for a request's packets.
+Each mark and each activity report also draws a delayed TCP acknowledgement. In the measured build the commit mark waited 150 ms, a mark that only releases 1 s,
+and a report up to 0.4 s for a request's packets.
 
 | Writes/s a volume | TCP segments a write, both directions: before | After |
 |--:|--:|--:|
@@ -80,8 +80,11 @@ and a report waits up to 0.4 s for a request's packets.
 
 These are two alternating runs of 5 s with 50 volumes, and the three changes were measured only together. The floor is 9 segments while writes are over 40 ms apart.
 A delay of 200 ms gave 12.2 at 5 writes/s, but failed three tests of diverged replicas, which expect a member to have the mark by then. That shows the
-cost. A member that lacks the mark gives the entry up if the other copy's disk is rolled back unnoticed and no witness is left, and that window is now 150 ms instead of 50.
+cost. A member that lacks the mark gives the entry up if the other copy's disk is rolled back unnoticed and no witness is left, and that window grew from 50 ms to 150.
 An idle volume's last entry also holds up its store's flusher for that long.
+
+**So the commit mark waits 50 ms again**, and only the other two changes remain. Their gain alone was not measured. A wider window for a loss is the
+wrong price for packets that a volume with the mission's 750 writes/s never sends.
 
 ## What stands in the way
 

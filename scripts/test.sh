@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
-#   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, known-issues, fuzz, lint
+#   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, shards, known-issues, fuzz, lint
 #                        (default: all), or quick: a sample of them, before a merge
 # Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
@@ -43,6 +43,12 @@ run_cluster_tests() {
 
 # These tests run in simulated time, so the machine's load cannot change their results.
 simulated_labels='^(controller|node|protocol|replica|sim_scenario|sim_unit|store|writer)_test$'
+
+# The tests' journals are too small for the default number of shards.
+run_sharded_fault_tests() {
+  run_black_box_tests $(($(get_job_count 2 4096) + 1)) --shards \
+    -k 'test_crashes or test_partitions or test_catch_up or test_overlapping_faults'
+}
 
 run_sanitizer_tests() {
   local exit_code=0
@@ -91,12 +97,13 @@ run_stage() {
     sanitize) run_stage sanitize-simulated && run_stage sanitize-real ;;
     threads) run_thread_tests ;;
     cluster) build_executables && run_cluster_tests ;;
+    shards) build_executables && run_sharded_fault_tests ;;
     known-issues) build_executables && run_known_issue_tests ;;
     fuzz) WALBD_FUZZ_SEED=1 scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
       echo "error: unknown stage '$1'; expected quick, unit, sanitize, threads, cluster," \
-        "known-issues, fuzz or lint" >&2
+        "shards, known-issues, fuzz or lint" >&2
       exit 2
       ;;
   esac
@@ -126,7 +133,7 @@ run_background_work() {
 run_all_stages() {
   run_stages unit
   run_background_work >"$log_directory/background" 2>&1 &
-  run_stages cluster known-issues
+  run_stages cluster shards known-issues
   wait $!
   cat "$log_directory/background"
   run_stages sanitize-real threads

@@ -23,7 +23,7 @@ constexpr Duration kLagTolerance = 10ms;
 // New marks wait this long for an entry to ride on. A member may need them to admit more entries,
 // so the delay is short while writes are outstanding (journal/commit-marks.md).
 constexpr Duration kBusyMarksDelay = 10ms;
-constexpr Duration kIdleMarksDelay = 150ms;  // A store spills an uncommitted entry after 300 ms.
+constexpr Duration kIdleMarksDelay = 50ms;
 // A late release only makes a member record a few changed blocks that no peer needs.
 constexpr Duration kReleaseMarkDelay = 1s;
 

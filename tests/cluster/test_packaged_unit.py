@@ -302,6 +302,7 @@ def test_no_role_reaches_the_files_of_another_through_proc(new_cluster, hypervis
             Type=exec
             ExecStart=
             ExecStart=/bin/sleep infinity
+            ExecReload=
             ExecReload=/bin/sh /probe
             StandardOutput=append:/{role}.log""")
     hypervisor.boot()
