@@ -33,11 +33,11 @@ run_black_box_tests() {
 run_cluster_tests() {
   local as_root=() worker_count=$(($(get_job_count 2 4096) + 1))
   if ((EUID == 0)); then
-    run_black_box_tests "$worker_count"
+    run_black_box_tests "$worker_count" "$@"
   else
-    run_black_box_tests "$worker_count" -m 'not root' || return
+    run_black_box_tests "$worker_count" -m 'not root' "$@" || return
     as_root=(sudo --preserve-env=WALBD_TEST_TIMEOUT_SECONDS)
-    run_black_box_tests "$worker_count" -m root
+    run_black_box_tests "$worker_count" -m root "$@"
   fi
 }
 
@@ -46,7 +46,7 @@ simulated_labels='^(controller|node|protocol|replica|sim_scenario|sim_unit|store
 
 # The tests' journals are too small for the default number of shards.
 run_sharded_fault_tests() {
-  run_black_box_tests $(($(get_job_count 2 4096) + 1)) --shards \
+  run_cluster_tests --shards \
     -k 'test_crashes or test_partitions or test_catch_up or test_overlapping_faults'
 }
 
