@@ -256,8 +256,8 @@ bool CanVoteUnderRecord(const MemberStatus& member) {
 
 bool IsIntact(const MemberStatus& member) {
   return member.condition == MemberCondition::kCurrent &&
-         member.replica->damaged_block_count == 0 && !member.has_conflicting_layout &&
-         !member.is_write_only && !member.has_unavailable_entry;
+         member.replica->damaged_block_count == 0 && member.replica->damaged_snapshot_count == 0 &&
+         !member.has_conflicting_layout && !member.is_write_only && !member.has_unavailable_entry;
 }
 
 bool IsUnreachable(const MemberStatus& member) {
@@ -416,6 +416,8 @@ std::string DescribeMember(const MemberStatus& member) {
   if (replica.damaged_block_count > 0) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
   }
+  if (replica.damaged_snapshot_count > 0)
+    text += fmt::format(" and has {} damaged snapshots", replica.damaged_snapshot_count);
   if (replica.doubtful_block_count > 0) {
     text += fmt::format(" and keeps a doubtful copy of {} of them (see `volume export-doubtful`)",
                         replica.doubtful_block_count);

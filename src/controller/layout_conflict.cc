@@ -57,6 +57,16 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   // An import that any layout shows as complete is complete.
   successor.settings.is_importing = std::ranges::all_of(
       layouts, [](const VolumeLayout& layout) { return layout.settings.is_importing; });
+  // A snapshot that any layout lists may have been confirmed.
+  SnapshotSettings& snapshots = successor.settings.snapshots;
+  snapshots.requested_id = 0;
+  for (const VolumeLayout& layout : layouts) {
+    const SnapshotSettings& other = layout.settings.snapshots;
+    snapshots.request_generation = std::max(snapshots.request_generation, other.request_generation);
+    for (const uint64_t id : other.ids) {
+      if (!snapshots.HasId(id)) snapshots.ids.push_back(id);
+    }
+  }
   // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a
   // VM take the volume.
   if (IsLayoutAccepted(volume, *safe_layout)) {

@@ -14,7 +14,7 @@ constexpr size_t kMaxGrantCount = 32;
 
 // Returns the recorded layout, and its members with their current addresses in `resolved_members`.
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
-                                          const SettingsEditor& edit, bool writes_if_unchanged,
+                                          const RecordEditor& edit, bool writes_if_unchanged,
                                           std::vector<Member>& resolved_members) {
   for (int attempt = 1;; ++attempt) {
     const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
@@ -22,7 +22,7 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     VolumeRecord record = inspection->status.record;
     SettleGrants(inspection->status, record.layout.settings);
     const size_t grant_count = record.layout.settings.granted_gateways.size();
-    const Status edited = edit(inspection->status, record.layout.settings);
+    const Status edited = edit(inspection->status, record);
     if (!edited) co_return std::unexpected(edited.error());
     if (record.layout.settings.granted_gateways.size() > std::max(grant_count, kMaxGrantCount)) {
       co_return MakeError(ErrorCode::kNoSpace,
@@ -46,7 +46,7 @@ bool HasSettingsOf(const VolumeLayout& current, const VolumeLayout& changed) {
 }
 
 Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, std::string name,
-                                                 SettingsEditor edit, bool writes_if_unchanged) {
+                                                 RecordEditor edit, bool writes_if_unchanged) {
   for (int attempt = 0; attempt < kMaxSettingsAttempts; ++attempt) {
     std::vector<Member> members;
     Result<VolumeLayout> layout =
@@ -61,17 +61,29 @@ Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, std::str
                       name);
 }
 
+RecordEditor MakeRecordEditor(SettingsEditor edit) {
+  return [edit = std::move(edit)](const VolumeStatus& volume, VolumeRecord& record) {
+    return edit(volume, record.layout.settings);
+  };
+}
+
 }  // namespace
+
+Task<Result<VolumeLayout>> UpdateRecord(ClusterAccess cluster, std::string name,
+                                        RecordEditor edit) {
+  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+                               /*writes_if_unchanged=*/true);
+}
 
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
                                           SettingsEditor edit) {
-  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+  return RecordAndSendSettings(cluster, std::move(name), MakeRecordEditor(std::move(edit)),
                                /*writes_if_unchanged=*/true);
 }
 
 Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
                                                    SettingsEditor edit) {
-  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+  return RecordAndSendSettings(cluster, std::move(name), MakeRecordEditor(std::move(edit)),
                                /*writes_if_unchanged=*/false);
 }
 

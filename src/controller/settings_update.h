@@ -26,6 +26,10 @@ Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string nam
 Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
                                                    SettingsEditor edit);
 
+// The same for an edit that may also change the fields of the record outside its layout.
+using RecordEditor = std::function<Status(const VolumeStatus& volume, VolumeRecord& record)>;
+Task<Result<VolumeLayout>> UpdateRecord(ClusterAccess cluster, std::string name, RecordEditor edit);
+
 // Inserts `gateway_name` into the sorted `settings.granted_gateways`, and cancels an unsettled
 // detach that covers it. Returns false if it was there.
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name);

@@ -45,6 +45,21 @@ Handover ParseHandover(JsonView json) {
   return handover;
 }
 
+Json FormatSnapshotSettings(const SnapshotSettings& settings) {
+  Json json = {{"ids", Json::array()}, {"request_generation", settings.request_generation}};
+  for (const uint64_t id : settings.ids) json["ids"].push_back(FormatId(id));
+  if (settings.requested_id != 0) json["requested_id"] = FormatId(settings.requested_id);
+  return json;
+}
+
+SnapshotSettings ParseSnapshotSettings(JsonView json) {
+  SnapshotSettings settings{.request_generation =
+                                ParseUnsigned(GetField(json, "request_generation"))};
+  for (const JsonView id : ParseArray(GetField(json, "ids"))) settings.ids.push_back(ParseId(id));
+  if (const auto id = FindField(json, "requested_id")) settings.requested_id = ParseId(*id);
+  return settings;
+}
+
 Json FormatSettings(const VolumeSettings& settings) {
   Json json = {{"request_limit", FormatLimit(settings.request_limit)},
                {"byte_limit", FormatLimit(settings.byte_limit)},
@@ -56,6 +71,8 @@ Json FormatSettings(const VolumeSettings& settings) {
   }
   if (settings.unsettled_detach) json["unsettled_detach"] = settings.unsettled_detach->gateway_name;
   if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
+  if (settings.snapshots != SnapshotSettings())
+    json["snapshots"] = FormatSnapshotSettings(settings.snapshots);
   return json;
 }
 
@@ -78,6 +95,8 @@ VolumeSettings ParseSettings(JsonView json) {
       settings.granted_gateways.emplace_back(ParseString(name));
     }
   }
+  if (const auto snapshots = FindField(json, "snapshots"))
+    settings.snapshots = ParseSnapshotSettings(*snapshots);
   return settings;
 }
 
@@ -107,6 +126,10 @@ Json FormatFields(const VolumeRecord& record) {
   if (layout.recovery_generation != 0) json["recovery_generation"] = layout.recovery_generation;
   for (const uint64_t replica_id : record.discarded_replica_ids) {
     json["discarded_replicas"].push_back(FormatId(replica_id));
+  }
+  for (const SnapshotRecord& snapshot : record.snapshots) {
+    json["snapshots"].push_back(Json::array(
+        {FormatId(snapshot.id), snapshot.name, snapshot.size_bytes, snapshot.unix_time_s}));
   }
   if (record.move) {
     json["move"] =
@@ -138,6 +161,12 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   if (const auto discarded = FindField(json, "discarded_replicas")) {
     for (const JsonView id : ParseArray(*discarded)) {
       record.discarded_replica_ids.push_back(ParseId(id));
+    }
+  }
+  if (const auto snapshots = FindField(json, "snapshots")) {
+    for (const JsonView snapshot : ParseArray(*snapshots)) {
+      record.snapshots.push_back({ParseId(snapshot.at(0)), std::string(ParseString(snapshot.at(1))),
+                                  ParseUnsigned(snapshot.at(2)), ParseUnsigned(snapshot.at(3))});
     }
   }
   if (const auto move = FindField(json, "move")) {

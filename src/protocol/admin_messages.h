@@ -173,10 +173,12 @@ struct ReadBlocksReply {
   uint64_t commit_seq = 0;
   uint64_t commit_epoch = 0;  // Of the entry at `commit_seq`.
   BlockData data;
+  bool has_had_marker = false;  // See SnapshotSet::HasHadMarker.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.commit_seq, self.commit_epoch, self.data);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(80, self.has_had_marker); }
   static auto& GetPayload(auto& self) { return self.data.payload; }
 };
 
@@ -191,7 +193,7 @@ struct ReadBlocksRequest {
   // The replica must also follow a writer, and have committed its `last_resent_seq`.
   bool is_for_client = false;
   ReadPriority priority = ReadPriority::kForeground;  // Others need kFeatureFormatVersion.
-  bool accepts_unaudited_holes = false;  // See replica/hole_auditor.h.
+  bool accepts_unaudited_holes = false;               // See replica/hole_auditor.h.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.min_commit_seq, self.ranges, self.is_for_client);

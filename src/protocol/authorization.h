@@ -31,13 +31,15 @@ concept AnyOf = (std::same_as<T, Candidates> || ...);
 // A type that is added to Message does not compile until it is listed here.
 template <typename T>
 consteval RoleSet GetSenderRoles() {
-  if constexpr (AnyOf<T, Hello, Heartbeat, GetStatusRequest, ReadBlocksRequest>) {
+  if constexpr (AnyOf<T, Hello, Heartbeat, GetStatusRequest, ReadBlocksRequest,
+                      ReadSnapshotRequest>) {
     return kStoreClientRoles;
   } else if constexpr (AnyOf<T, AttachRequest, FollowRequest, AppendRequest, CatchUpRequest,
-                             MarkRequest, ReadRequest, DetachRequest, VolumeActivity,
+                             MarkRequest, ReadRequest, DetachRequest, VolumeActivity, WriterLayout,
                              GetLayoutRequest>) {
     return {Role::kAdmin, Role::kController, Role::kGateway};
-  } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest>) {
+  } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest,
+                             ListSnapshotsRequest, ListSnapshotChangesRequest>) {
     return {Role::kAdmin, Role::kController, Role::kNode};
   } else if constexpr (AnyOf<T, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest,
                              GetActivityRequest, PrepareDeletionRequest, MergeCertificatesRequest,
@@ -46,11 +48,12 @@ consteval RoleSet GetSenderRoles() {
   } else if constexpr (AnyOf<T, ReadDoubtfulBlockRequest, AcceptDoubtfulBlockRequest>) {
     return {Role::kAdmin};
   } else {
-    static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
-                        AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
-                        ReadBlocksReply, HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply,
-                        StoreActivity, ProgressReceipt, GetWitnessReply, ShardRedirect>,
-                  "list the message with the roles that may send it, or here if only stores do");
+    static_assert(
+        AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
+              AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
+              HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply, StoreActivity,
+              ProgressReceipt, GetWitnessReply, ListSnapshotsReply, ShardRedirect>,
+        "list the message with the roles that may send it, or here if only stores do");
     return {};
   }
 }

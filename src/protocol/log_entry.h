@@ -16,6 +16,7 @@ namespace walbd {
 
 // Block indexes fit in 32 bits.
 inline constexpr uint64_t kMaxVolumeSize = 16 * kTiB;
+inline constexpr uint64_t kMaxVolumeBlocks = kMaxVolumeSize / kBlockSize;
 // The most blocks in one write entry.
 inline constexpr uint32_t kMaxEntryBlocks = 64;
 // A replica's spill reserve: the most total cost of the entries above its stable seq.

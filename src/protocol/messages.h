@@ -8,6 +8,7 @@
 #include "protocol/catalog_messages.h"
 #include "protocol/format_version.h"
 #include "protocol/shard_routing.h"
+#include "protocol/snapshot_messages.h"
 #include "protocol/writer_messages.h"
 
 namespace walbd {
@@ -35,16 +36,16 @@ struct Heartbeat {
 };
 
 // A message's index in this list is its type on the wire. Add new types at the end.
-using Message =
-    std::variant<Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection,
-                 FollowRequest, AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest,
-                 DataReply, AllocationReply, DetachRequest, CreateReplicaRequest,
-                 DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest, GetLayoutReply,
-                 GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
-                 ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
-                 FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
-                 StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest,
-                 GetWitnessRequest, GetWitnessReply, SaveTombstoneRequest, ReadDoubtfulBlockRequest,
-                 ReadDoubtfulBlockReply, AcceptDoubtfulBlockRequest, ShardRedirect>;
+using Message = std::variant<
+    Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection, FollowRequest,
+    AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest, DataReply, AllocationReply,
+    DetachRequest, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest,
+    GetLayoutReply, GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
+    ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply, FetchEntriesRequest,
+    FetchEntriesReply, VolumeActivity, GetActivityRequest, StoreActivity, ProgressReceipt,
+    PrepareDeletionRequest, MergeCertificatesRequest, GetWitnessRequest, GetWitnessReply,
+    SaveTombstoneRequest, ReadDoubtfulBlockRequest, ReadDoubtfulBlockReply,
+    AcceptDoubtfulBlockRequest, ShardRedirect, WriterLayout, ListSnapshotsRequest,
+    ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest>;
 
 }  // namespace walbd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -46,6 +47,13 @@ struct SnapshotInfo {
 struct SnapshotList {
   std::vector<SnapshotInfo> snapshots;  // Oldest first.
   MarkerPosition last_marker;           // The last one that counted, even if it was deleted.
+
+  // Whether the snapshot is listed, and it and all later ones are complete.
+  bool IsReadable(uint64_t snapshot_id) const {
+    const auto position = std::ranges::find(snapshots, snapshot_id, &SnapshotInfo::id);
+    return position != snapshots.end() &&
+           std::ranges::all_of(position, snapshots.end(), &SnapshotInfo::is_complete);
+  }
 
   static void VisitFields(auto& self, auto& visit) { visit(self.snapshots, self.last_marker); }
 };

@@ -144,6 +144,7 @@ struct ReplicaStatus {
   uint64_t deferred_block_count = 0;  // The part of `damaged_block_count` that a resync deferred.
   // The part of `damaged_block_count` of which it keeps a copy for an operator to decide on.
   uint64_t doubtful_block_count = 0;
+  uint64_t damaged_snapshot_count = 0;  // They are incomplete, or have known damaged blocks.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -172,6 +173,7 @@ struct ReplicaStatus {
     visit(24, self.deferred_block_count);
     visit(60, self.is_reserved);
     visit(120, self.doubtful_block_count);
+    visit(80, self.damaged_snapshot_count);
   }
 };
 

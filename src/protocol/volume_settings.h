@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/snapshot_settings.h"
+
 namespace walbd {
 
 // A token bucket.
@@ -62,6 +64,7 @@ struct VolumeSettings {
   // A detach without force, until it is known which of its grants are in use (see
   // controller/grant_settlement.h).
   std::optional<GrantRemoval> unsettled_detach;
+  SnapshotSettings snapshots;
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }
   // Whether the settlement of `unsettled_detach` may end a grant of `gateway_name`.
@@ -89,6 +92,7 @@ struct VolumeSettings {
     visit(1, self.granted_gateways);
     visit(2, self.unsettled_handover);
     visit(3, self.unsettled_detach);
+    visit(80, self.snapshots);
   }
 };
 

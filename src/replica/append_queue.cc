@@ -27,8 +27,6 @@ Status AppendQueue::Push(LogEntry&& entry) {
     return MakeError(ErrorCode::kCorruption, "entry of epoch {} under a promise of epoch {}",
                      entry.position.epoch, writer_epoch_);
   }
-  if (entry.kind == EntryKind::kSnapshot)
-    return MakeError(ErrorCode::kCorruption, "the layout requests no snapshot");
   if (entries_.empty() && TryAppend(entry)) return {};
   if (queued_cost_ > kMaxQueuedCost || entries_.size() > kMaxQueuedCost) {
     return MakeError(ErrorCode::kCorruption, "the sender exceeded its window");

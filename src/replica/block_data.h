@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/result.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
@@ -16,6 +17,13 @@ namespace walbd {
 void AppendBlock(std::vector<BlockRange>& ranges, uint64_t block);
 
 std::vector<uint64_t> ExpandRanges(std::span<const BlockRange> ranges);
+
+// Returns the blocks of `ranges`, in order, in batches of at most `max_block_count`.
+std::vector<std::vector<BlockRange>> SplitRanges(std::span<const BlockRange> ranges,
+                                                 uint64_t max_block_count);
+
+// Checks the ranges of a ReadBlocksRequest to a replica of `block_count` blocks.
+Status ValidateReadRanges(std::span<const BlockRange> ranges, uint64_t block_count);
 
 // Returns the hash of each block of `data`, as HashBlocksReply defines them.
 std::vector<std::optional<Hash128>> HashBlocks(const BlockData& data);

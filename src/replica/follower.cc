@@ -27,6 +27,12 @@ void Follower::ApplyMarks(const LogMarks& marks) {
 }
 
 void Follower::OnAppend(AppendRequest& request) {
+  if (request.entry.kind == EntryKind::kSnapshot &&
+      (request.entry.generation == 0 ||
+       request.entry.generation > core_.metadata.layout.settings.snapshots.request_generation)) {
+    return writer_.Fail(
+        {ErrorCode::kCorruption, "the layout does not request the snapshot marker"});
+  }
   ApplyMarks(request.marks);
   is_streaming_ = true;
   if (request.entry.kind == EntryKind::kWrite && request.entry.blocks.count < kBulkBlocks) {

@@ -10,7 +10,6 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kCommitTimeout = 1s;
 // Covers a request that overtakes the writer's FollowRequest or the journal write of an entry.
 constexpr Duration kEntryTimeout = 50ms;
 
@@ -36,12 +35,6 @@ std::optional<LogPosition> PeerService::FindDamagedEntry() const {
   return damaged_entry_position_;
 }
 
-Status PeerService::CheckCanServeData() const {
-  if (core_.CanServeData()) return {};
-  return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.GetReplicaId(),
-                   core_.log.IsSuspect() ? "suspect" : "resyncing");
-}
-
 Status PeerService::CheckBlocksAreDecided(const ReadBlocksRequest& request) {
   HoleAuditor& auditor = repairer_.GetHoleAuditor();
   for (const BlockRange& range : request.ranges) {
@@ -65,22 +58,12 @@ Task<Status> PeerService::CheckDeviceIsReadable() {
                       core_.GetReplicaId());
 }
 
-Task<Status> PeerService::WaitForCommit(uint64_t seq) {
-  auto is_decided = [this, seq] {
-    return !core_.CanServeData() || core_.log.GetCommitSeq() >= seq;
-  };
-  const bool is_in_time = co_await core_.WaitUntil(is_decided, kCommitTimeout);
-  if (is_in_time) co_return CheckCanServeData();
-  co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} has committed seq {}, not {}",
-                      core_.GetReplicaId(), core_.log.GetCommitSeq(), seq);
-}
-
 Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
   if (request.first_block >= core_.GetBlockCount()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "first_block {} is out of range",
                         request.first_block);
   }
-  Status status = co_await WaitForCommit(request.min_commit_seq);
+  Status status = co_await core_.WaitForCommit(request.min_commit_seq);
   if (!status) co_return std::unexpected(std::move(status.error()));
   ListBlocksReply reply;
   if (request.changed_after_seq && *request.changed_after_seq <= request.min_commit_seq) {
@@ -98,21 +81,15 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
     }
     reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
   }
-  status = CheckCanServeData();  // A resync may have started to discard blocks.
+  status = core_.CheckCanServeData();  // A resync may have started to discard blocks.
   if (!status) co_return std::unexpected(std::move(status.error()));
   co_return reply;
 }
 
 Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
-  const auto is_valid = [this](const BlockRange& range) {
-    return range.count > 0 && range.IsWithin(core_.GetBlockCount());
-  };
-  if (!std::ranges::all_of(request.ranges, is_valid) ||
-      CountBlocks(request.ranges) > kMaxReadBlocks) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "the ranges are empty, out of range or above {} blocks", kMaxReadBlocks);
-  }
-  Status status = co_await WaitForCommit(request.min_commit_seq);
+  if (Status valid = ValidateReadRanges(request.ranges, core_.GetBlockCount()); !valid)
+    co_return std::unexpected(std::move(valid.error()));
+  Status status = co_await core_.WaitForCommit(request.min_commit_seq);
   if (status) status = CheckBlocksAreDecided(request);
   if (!status) co_return std::unexpected(status.error());
   if (request.is_for_client) co_return co_await ReadBlocksForClient(request);
@@ -122,16 +99,18 @@ Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
 Task<Result<ReadBlocksReply>> PeerService::ReadBlocks(const ReadBlocksRequest& request) {
   ReadBlocksReply reply;
   reply.data = co_await core_.ReadBlocks(request.ranges);
-  const Status status = CheckCanServeData();  // A resync may have started to overwrite the blocks.
+  const Status status =
+      core_.CheckCanServeData();  // A resync may have started to overwrite the blocks.
   if (!status) co_return std::unexpected(status.error());
   repairer_.AddDamagedBlocks(request.ranges, reply.data);
+  reply.has_had_marker = core_.log.GetSnapshots().HasHadMarker();
   reply.commit_seq = core_.log.GetCommitSeq();
   reply.commit_epoch = FindEpoch(core_.log.GetEpochs(), reply.commit_seq).epoch;
   co_return reply;
 }
 
 Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksRequest& request) {
-  const Status status = co_await WaitForCommit(core_.last_resent_seq.value_or(0));
+  const Status status = co_await core_.WaitForCommit(core_.last_resent_seq.value_or(0));
   if (!status) co_return std::unexpected(status.error());
   const uint64_t epoch = core_.metadata.promised_epoch;
   const bool is_resend_committed =

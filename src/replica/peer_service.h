@@ -9,6 +9,7 @@
 #include "replica/repairer.h"
 #include "replica/replica_core.h"
 #include "replica/reply_address.h"
+#include "replica/snapshot_service.h"
 
 namespace walbd {
 
@@ -16,7 +17,8 @@ namespace walbd {
 // resync, repair and verification.
 class PeerService {
  public:
-  PeerService(ReplicaCore& core, Repairer& repairer) : core_(core), repairer_(repairer) {}
+  PeerService(ReplicaCore& core, Repairer& repairer, SnapshotKeeper& snapshot_keeper)
+      : core_(core), repairer_(repairer), snapshots_(core, snapshot_keeper) {}
 
   template <typename Request>
   void Serve(Request request, const ReplyAddress& client) {
@@ -65,17 +67,19 @@ class PeerService {
   Task<Result<ReadBlocksReply>> Answer(ReadBlocksRequest request);
   Task<Result<HashBlocksReply>> Answer(HashBlocksRequest request);
   Task<Result<FetchEntriesReply>> Answer(FetchEntriesRequest request);
+  auto Answer(ListSnapshotsRequest request) { return snapshots_.Answer(request); }
+  auto Answer(ListSnapshotChangesRequest request) { return snapshots_.Answer(request); }
+  auto Answer(ReadSnapshotRequest request) { return snapshots_.Answer(std::move(request)); }
   Task<Result<ReadBlocksReply>> ReadBlocks(const ReadBlocksRequest& request);
   // Fails unless the replica follows one writer throughout, and has committed what it resent.
   Task<Result<ReadBlocksReply>> ReadBlocksForClient(const ReadBlocksRequest& request);
-  Task<Status> WaitForCommit(uint64_t seq);
-  Status CheckCanServeData() const;
   // Fails while a block of `request` awaits the audit of holes, or an operator is accepting it.
   Status CheckBlocksAreDecided(const ReadBlocksRequest& request);
   Task<Status> CheckDeviceIsReadable();
 
   ReplicaCore& core_;
   Repairer& repairer_;
+  SnapshotService snapshots_;
   LogPosition damaged_entry_position_;
   TaskGroup tasks_;
 };

@@ -182,6 +182,16 @@ Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   reply->data.damaged_indexes = std::move(unusable_indexes);
   PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
   if (blocks.intact_ranges.empty()) co_return;
+  // A snapshot would capture a version from beyond its marker. Once the log has caught up, the
+  // copier drops such a version.
+  if (reply->has_had_marker || core_.log.GetSnapshots().HasHadMarker()) {
+    auto has_caught_up = [this, position = LogPosition{reply->commit_epoch, reply->commit_seq}] {
+      core_.CommitIfInLog(position);
+      return core_.log.GetStableSeq() >= position.seq;
+    };
+    const bool is_in_time = co_await core_.WaitUntil(has_caught_up, kPeerTimeout);
+    if (!is_in_time) co_return;
+  }
   Future<> written;
   copier->Write(std::move(blocks.intact_ranges), std::move(blocks.intact_data),
                 written.MakeCallback());

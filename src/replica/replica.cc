@@ -25,12 +25,13 @@ constexpr uint64_t kMaxReadingBlocks = 16384;
 Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadata)
     : core_(context, log, std::move(metadata)),
       repairer_(core_),
-      resyncer_(core_, repairer_,
+      snapshot_keeper_(core_, repairer_),
+      resyncer_(core_, repairer_, snapshot_keeper_,
                 [this] {
                   OnAdmissionReady();
                   OnDurable();
                 }),
-      peer_service_(core_, repairer_),
+      peer_service_(core_, repairer_, snapshot_keeper_),
       durable_generation_(core_.metadata.layout.generation),
       layout_hash_(core_.metadata.layout.ComputeHash()) {
   if (!context.GetStore().WasClosedCleanly() && core_.metadata.promised_epoch != 0) {
@@ -78,7 +79,8 @@ ReplicaStatus Replica::GetStatus() const {
       .is_resync_blocked = resyncer_.GetProgress().unavailable_block.has_value(),
       .damaged_entry_position = peer_service_.FindDamagedEntry(),
       .deferred_block_count = repairer_.CountDeferredBlocks(),
-      .doubtful_block_count = repairer_.CountDoubtfulBlocks()};
+      .doubtful_block_count = repairer_.CountDoubtfulBlocks(),
+      .damaged_snapshot_count = snapshot_keeper_.CountDamagedSnapshots()};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -231,7 +233,7 @@ bool Replica::IsMovable() const {
   return follower_ && follower_->IsCurrent() && follower_->ArePeersCurrent() &&
          core_.CanServeData() && !core_.is_resetting && !core_.metadata.resync &&
          repairer_.CountDamagedBlocks() == 0 && core_.metadata.has_audited_holes &&
-         unconfirmed_grace_ <= Duration::zero() &&
+         snapshot_keeper_.CountDamagedSnapshots() == 0 && unconfirmed_grace_ <= Duration::zero() &&
          durable_generation_ == core_.metadata.layout.generation;
 }
 
@@ -256,6 +258,7 @@ Status Replica::AdoptLayout(const VolumeLayout& layout) {
   if (layout.generation > core_.metadata.deletion_generation)
     core_.metadata.deletion_generation = 0;
   layout_hash_ = layout.ComputeHash();
+  snapshot_keeper_.Start();
   core_.SaveMetadata();
   core_.log.WhenDurable(
       GuardCallback([this, generation = layout.generation] { durable_generation_ = generation; }));
@@ -345,6 +348,8 @@ void Replica::OnWriterMessage(Message& message) {
     ReleaseClaim();
   } else if (const auto* follow = std::get_if<FollowRequest>(&message)) {
     if (claim_->may_follow && !follower_) OnFollow(*claim_, *follow);
+  } else if (const auto* update = std::get_if<WriterLayout>(&message)) {
+    OnWriterLayout(update->layout);
   } else if (!follower_) {
     return;
   } else if (auto* append = std::get_if<AppendRequest>(&message)) {
@@ -360,6 +365,13 @@ void Replica::OnWriterMessage(Message& message) {
     activity_.report_time = core_.loop.GetTime();
     core_.context.GetBackground().RecordActivity(*report);
   }
+}
+
+void Replica::OnWriterLayout(const VolumeLayout& layout) {
+  if (!layout.ContinuesEpochOf(core_.metadata.layout) || !layout.ValidateForReplica()) return;
+  if (!HasValidSignature(layout, core_.context.GetLayoutKey()))
+    return ReportInvalidSignature(layout);
+  std::ignore = AdoptLayout(layout);  // It has the same size, so it needs no space.
 }
 
 void Replica::OnFollow(Claim& claim, const FollowRequest& request) {

@@ -37,6 +37,7 @@ class Replica : private ReplicaLog::Observer {
 
   ReplicaCore& GetCore() { return core_; }
   Repairer& GetRepairer() { return repairer_; }
+  SnapshotKeeper& GetSnapshotKeeper() { return snapshot_keeper_; }
   PeerService& GetPeerService() { return peer_service_; }
   ReplicaStatus GetStatus() const;
   const ReplicaActivity& GetActivity() const { return activity_; }
@@ -116,6 +117,7 @@ class Replica : private ReplicaLog::Observer {
   Status AdoptLayout(const VolumeLayout& layout);
   void ReportInvalidSignature(const VolumeLayout& layout);
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);
+  void OnWriterLayout(const VolumeLayout& layout);
   void OnFollow(Claim& claim, const FollowRequest& request);
   // Returns false if the replica cannot follow the writer now, which it has then been told.
   bool MatchLog(Claim& claim, const FollowRequest& request);
@@ -131,6 +133,7 @@ class Replica : private ReplicaLog::Observer {
 
   ReplicaCore core_;
   Repairer repairer_;
+  SnapshotKeeper snapshot_keeper_;
   Resyncer resyncer_;
   PeerService peer_service_;
   uint64_t durable_generation_;

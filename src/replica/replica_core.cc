@@ -9,6 +9,11 @@
 #include "replica/log_matching.h"
 
 namespace walbd {
+namespace {
+
+constexpr Duration kCommitTimeout = 1s;
+
+}  // namespace
 
 ReplicaCore::ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
                          ReplicaMetadata stored_metadata)
@@ -50,6 +55,26 @@ Task<> ReplicaCore::WaitUntilDurable() {
   co_await durable;
 }
 
+Status ReplicaCore::CheckCanServeData() const {
+  if (CanServeData()) return {};
+  return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", GetReplicaId(),
+                   log.IsSuspect() ? "suspect" : "resyncing");
+}
+
+Task<Status> ReplicaCore::WaitForCommit(uint64_t seq) {
+  auto is_decided = [this, seq] { return !CanServeData() || log.GetCommitSeq() >= seq; };
+  const bool is_in_time = co_await WaitUntil(is_decided, kCommitTimeout);
+  if (is_in_time) co_return CheckCanServeData();
+  co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} has committed seq {}, not {}",
+                      GetReplicaId(), log.GetCommitSeq(), seq);
+}
+
+Task<> ReplicaCore::FlushLog() {
+  Future<> flushed;
+  log.Flush(flushed.MakeCallback());
+  co_await flushed;
+}
+
 Task<BlockData> ReplicaCore::ReadBlocks(std::vector<BlockRange> ranges) {
   if (ranges.empty()) co_return BlockData();
   Future<BlockData> data;
@@ -85,6 +110,7 @@ Task<Result<ReadBlocksReply>> ReplicaCore::ReadFromPeer(Member source,
   if (reply && !IsValidBlockData(reply->data, block_count)) {
     co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);
   }
+  has_peer_with_marker |= reply && reply->has_had_marker;
   co_return reply;
 }
 

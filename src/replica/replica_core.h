@@ -38,7 +38,11 @@ struct ReplicaCore {
   // The other members of its layout, voters first.
   std::vector<Member> GetPeers() const;
 
+  Status CheckCanServeData() const;
+  // Waits for a short time until `seq` is committed, and fails unless it can then serve data.
+  Task<Status> WaitForCommit(uint64_t seq);
   Task<> WaitUntilDurable();
+  Task<> FlushLog();
   Task<BlockData> ReadBlocks(std::vector<BlockRange> ranges);
   Task<BlockList> ListAllocatedBlocks(uint64_t first_block);
   // Returns false if `predicate` is still false after `timeout`. It is tested whenever `changed` is
@@ -65,6 +69,8 @@ struct ReplicaCore {
   std::optional<uint64_t> last_resent_seq;
   // The highest commit mark received while following a writer, otherwise 0. The log may be shorter.
   uint64_t known_commit_seq = 0;
+  // A peer that has answered ReadFromPeer may have snapshots.
+  bool has_peer_with_marker = false;
   OverrunHistory overruns;
   // A resync is about to restart the log. Nothing is appended meanwhile.
   bool is_resetting = false;

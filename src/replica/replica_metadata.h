@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -33,18 +34,27 @@ struct ResyncRecord {
   uint64_t cursor_block = 0;  // The copies below this block are durable.
   // By ascending `end_block`, and therefore descending `seq`. Needs kFeatureFormatVersion.
   std::vector<CopiedRange> copied_ranges;
+  // The copy has ended, and SnapshotSet::StartImport has followed it.
+  bool is_importing_snapshots = false;
+  uint64_t imported_snapshot_seq = 0;  // The end of the log at a restart during such an import.
 
   // Keeps the work below the cursor across a restart of the log, which ends at `last_seq`.
   void RecordCopiedRange(uint64_t last_seq);
   // Returns the range that contains `block`. Beyond `copied_ranges`, its seq is GetProvenSeq.
   CopiedRange FindCopiedRange(uint64_t block) const;
   uint64_t GetProvenSeq() const { return base.epoch == 0 ? 0 : base.seq; }
+  // What the replica has preserved for the markers up to this seq is correct.
+  uint64_t GetTrustedSnapshotSeq() const { return std::max(GetProvenSeq(), imported_snapshot_seq); }
   bool IsBaseUnproven() const { return GetProvenSeq() < base.seq; }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.base, self.start_seq, self.cursor_block);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(75, self.copied_ranges); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(75, self.copied_ranges);
+    visit(80, self.is_importing_snapshots);
+    visit(81, self.imported_snapshot_seq);
+  }
 };
 
 inline constexpr size_t kMaxSavedEpochCount = 64;

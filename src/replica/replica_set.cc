@@ -106,7 +106,7 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
   std::visit(
       [&]<typename T>(T& request) {
         if constexpr (AnyOf<T, AppendRequest, ReadRequest, MarkRequest, CatchUpRequest,
-                            FollowRequest, DetachRequest, VolumeActivity>) {
+                            FollowRequest, DetachRequest, VolumeActivity, WriterLayout>) {
           monitor_.ScheduleCheck();
           // A writer may still be sending after it lost its claim.
           const auto claimed = client.link->claimed_replicas.find(client.tag);
@@ -115,7 +115,8 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
           if (AdmitFromGateway(request, replica.GetCore(), client))
             replica.OnWriterMessage(message);
         } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
-                                   FetchEntriesRequest>) {
+                                   FetchEntriesRequest, ListSnapshotsRequest,
+                                   ListSnapshotChangesRequest, ReadSnapshotRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
             replica->GetPeerService().Serve(std::move(request), client);
           }

@@ -18,9 +18,12 @@ constexpr Duration kMaxBlockedRetryDelay = 2s;
 
 }  // namespace
 
-Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer,
+Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer, SnapshotKeeper& snapshot_keeper,
                    std::move_only_function<void()> on_transition)
-    : core_(core), repairer_(repairer), on_transition_(std::move(on_transition)) {
+    : core_(core),
+      repairer_(repairer),
+      snapshot_keeper_(snapshot_keeper),
+      on_transition_(std::move(on_transition)) {
   if (!core_.IsResyncing()) return;
   core_.overruns.RecordResyncStart(core_.loop.GetTime());
   if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_resumed");
@@ -54,6 +57,7 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
   tasks_.CancelAll();
   quorum_.reset();
   repairer_.Suspend();
+  snapshot_keeper_.Suspend();
   core_.log.Commit(last_position.seq);
   if (!core_.metadata.resync) {
     core_.metadata.resync = {.base = last_position, .start_seq = last_position.seq};
@@ -76,9 +80,9 @@ void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
 
 Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
   // An older entry that was flushed later would overwrite a copy.
-  Future<> flushed;
-  core_.log.Flush(flushed.MakeCallback());
-  co_await flushed;
+  co_await core_.FlushLog();
+  if (std::exchange(GetRecord().is_importing_snapshots, false))
+    GetRecord().imported_snapshot_seq = core_.log.GetLastPosition().seq;
   if (core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {
     if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_progress_kept");
     GetRecord().RecordCopiedRange(core_.log.GetLastPosition().seq);
@@ -113,7 +117,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   bool has_lacked_space = false;
   Backoff space_retry_delay(kResyncRetryDelay, kMaxSpaceRetryDelay);
   Backoff retry_delay(kResyncRetryDelay, kMaxBlockedRetryDelay);
-  for (;; ++peer_index) {
+  for (; !GetRecord().is_importing_snapshots; ++peer_index) {
     if (core_.log.IsSuspect()) co_return quorum_.reset();  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     const Member& source = peers[peer_index % peers.size()];
@@ -137,6 +141,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   }
   quorum_.reset();
   co_await WaitUntilStable(end_position);
+  co_await snapshot_keeper_.GetImporter().RunResyncPhase();
   core_.metadata.resync.reset();
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();
@@ -149,6 +154,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
                core_.metadata.layout.name, core_.GetReplicaId(), progress_.total_blocks);
   progress_ = {};
   repairer_.Resume();
+  snapshot_keeper_.Start();
   on_transition_();
 }
 

@@ -8,6 +8,7 @@
 #include "replica/block_copy.h"
 #include "replica/repairer.h"
 #include "replica/replica_core.h"
+#include "replica/snapshot_keeper.h"
 
 namespace walbd {
 
@@ -24,7 +25,8 @@ namespace walbd {
 class Resyncer {
  public:
   // `on_transition` runs when the log has been restarted, and when the resync has ended.
-  Resyncer(ReplicaCore& core, Repairer& repairer, std::move_only_function<void()> on_transition);
+  Resyncer(ReplicaCore& core, Repairer& repairer, SnapshotKeeper& snapshot_keeper,
+           std::move_only_function<void()> on_transition);
 
   // Starts a resync, or restarts the one in progress, at `start_seq`. The replica's log is a prefix
   // of a log that is committed up to `start_seq`, whose epochs up to there are `epochs`.
@@ -44,6 +46,7 @@ class Resyncer {
 
   ReplicaCore& core_;
   Repairer& repairer_;
+  SnapshotKeeper& snapshot_keeper_;
   std::move_only_function<void()> on_transition_;
   CopyProgress progress_;
   std::optional<QuorumMonitor> quorum_;  // Present while blocks remain to be copied.

@@ -111,6 +111,8 @@ Task<> Scrubber::ScrubReplica(Replica& replica, ScrubPosition position) {
       }
     }
   }
+  const SnapshotKeeper::BatchPacer pace = [this](uint64_t size) { return WaitForBatch(size); };
+  co_await replica.GetSnapshotKeeper().ScrubSnapshots(pace);
 }
 
 }  // namespace walbd

@@ -82,6 +82,18 @@ void SnapshotEditor::MarkComplete(const DeltaPointer& delta) {
   RecordChange(*delta);
 }
 
+void SnapshotEditor::DropUnloggedDeltas() {
+  const DeltaKey last_key = MakeBoundaryKey(state_.preserved_seq);
+  if (state_.deltas.empty() || state_.deltas.rbegin()->first <= last_key) return;
+  while (state_.deltas.upper_bound(last_key) != state_.deltas.end())
+    RemoveDelta(state_.deltas.rbegin()->first);
+  const DeltaPointer last = state_.FindGroupHead(last_key);
+  if (state_.last_marker.seq > state_.preserved_seq)
+    state_.last_marker =
+        last ? MarkerPosition{last->GetSeq(), last->header.generation} : MarkerPosition();
+  MarkIncomplete(last_key);
+}
+
 void SnapshotEditor::DropDamagedDelta(const DeltaPointer& delta) {
   if (!state_.Contains(delta)) return;
   core_.loop.CountEvent("store.snapshot_index_damaged");

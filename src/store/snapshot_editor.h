@@ -39,6 +39,8 @@ class SnapshotEditor {
   void AddBoundary();
   // The group that contains `key` lacks blocks.
   void MarkIncomplete(DeltaKey key);
+  // Removes the deltas that start after the preserved seq, whose markers the journal has lost.
+  void DropUnloggedDeltas();
   // The index of `delta` is lost.
   void DropDamagedDelta(const DeltaPointer& delta);
   // See SnapshotSet for these three.

@@ -219,6 +219,7 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
   const MarkerPosition initial_marker = state.last_marker;
   SnapshotEditor editor(core_, replica, freed_extents_);
   state.preserved_seq = std::max(state.preserved_seq, replica.base.flushed_seq);
+  editor.DropUnloggedDeltas();
   if (replica.is_discarded) state.preserved_seq = std::max(state.preserved_seq, last_seq);
   if (state.preserved_seq < replica.reset_seq && replica.reset_seq <= passed_seq) {
     // The log has a gap, and a resync overwrites blocks without preserving them.

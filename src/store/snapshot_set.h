@@ -30,7 +30,8 @@ class SnapshotSet {
   // False if the replica has never held a marker or imported a snapshot.
   virtual bool HasHadMarker() const = 0;
   virtual uint64_t GetFlushedSeq() const = 0;
-  virtual bool HasUnflushedMarker() const = 0;
+  virtual bool HasUnflushedMarker() const = 0;     // A committed one.
+  virtual uint64_t GetLastGeneration() const = 0;  // That of SnapshotList::last_marker.
   virtual SnapshotList ListSnapshots() const = 0;
   // Fails with kNoSpace if the store could not reserve what another snapshot may come to preserve.
   virtual Status CheckReservation() const = 0;

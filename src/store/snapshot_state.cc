@@ -188,8 +188,7 @@ bool SnapshotState::ApplyCheckpoint(const SnapshotCheckpoint& checkpoint) {
     for (const uint32_t extent : changes.removed_data_extents) delta->data_extents.remove(extent);
     if (!IsValidDelta(*delta)) return false;
   }
-  return preserved_seq <= kMaxLogCounter &&
-         (deltas.empty() || deltas.rbegin()->second->GetSeq() <= preserved_seq);
+  return preserved_seq <= kMaxLogCounter;
 }
 
 }  // namespace walbd

@@ -82,6 +82,10 @@ Task<Status> ApplyImportEnd(SnapshotEditor& editor, uint64_t snapshot_id, uint64
 StoredSnapshotSet::StoredSnapshotSet(StoreCore& core, Flusher& flusher, ReplicaRecord& replica)
     : core_(core), replica_(replica), access_(core, flusher, replica) {
   OnStateCreated();
+  // Damage has cut the journal. After a forced recovery, other entries take the lost seqs.
+  if (replica.snapshots)
+    replica.snapshots->preserved_seq =
+        std::min(replica.snapshots->preserved_seq, replica.stable_seq);
 }
 
 bool StoredSnapshotSet::HasUnflushedMarker() const {
@@ -165,7 +169,7 @@ Task<Result<std::vector<BlockRange>>> StoredSnapshotSet::ListMissingBlocks(
   for (const BlockRange& range : blocks) AddRange(missing_blocks, range);
   missing_blocks -= (*delta)->index->GetBlocks();
   blocks.clear();
-  for (uint64_t block = 0, end = kMaxVolumeSize / kBlockSize; block < end;) {
+  for (uint64_t block = 0, end = kMaxVolumeBlocks; block < end;) {
     const BlockList page = ListRanges(missing_blocks, block, end, kMaxBlockListRanges);
     blocks.insert(blocks.end(), page.ranges.begin(), page.ranges.end());
     block = page.end_block;

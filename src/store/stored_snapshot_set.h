@@ -22,6 +22,9 @@ class StoredSnapshotSet final : public SnapshotSet {
   bool HasHadMarker() const override { return replica_.snapshots != nullptr; }
   uint64_t GetFlushedSeq() const override { return replica_.base.flushed_seq; }
   bool HasUnflushedMarker() const override;
+  uint64_t GetLastGeneration() const override {
+    return replica_.snapshots ? replica_.snapshots->last_marker.generation : 0;
+  }
   SnapshotList ListSnapshots() const override;
   Status CheckReservation() const override;
   Task<Result<BlockData>> ReadBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges) override;

@@ -22,6 +22,18 @@ void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {
   GetRequest(last_seq_).entry.position = {.epoch = epoch, .seq = last_seq_};
 }
 
+void LogWindow::NumberMarker(LogEntry marker, Callback<Status> done, uint64_t epoch,
+                             TimePoint now) {
+  const uint64_t cost = marker.GetCost();
+  Slot slot{.done = std::move(done), .cost_before = GetCostBefore(last_seq_ + 1)};
+  slot.request.entry = std::move(marker);
+  auto position =
+      slots_.insert(slots_.end() - static_cast<ptrdiff_t>(CountUnnumbered()), std::move(slot));
+  while (++position != slots_.end()) position->cost_before += cost;
+  total_cost_ += cost;
+  NumberNext(epoch, now);
+}
+
 void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
   WALBD_CHECK(seq <= last_seq_);
   while (completed_seq_ < seq) {
@@ -97,7 +109,9 @@ void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now, size_t adopted_c
 
 bool LogWindow::HasOverlappingPendingEntries() const {
   std::vector<BlockRange> ranges;
-  for (const Slot* slot : ListPendingSlots(*this)) ranges.push_back(slot->request.entry.blocks);
+  for (const Slot* slot : ListPendingSlots(*this)) {
+    if (slot->request.entry.HasBlocks()) ranges.push_back(slot->request.entry.blocks);
+  }
   std::ranges::sort(ranges, {}, &BlockRange::first);
   const auto is_overlap = [](BlockRange left, BlockRange right) {
     return left.Contains(right.first);
@@ -127,7 +141,10 @@ bool LogWindow::HasPendingWrites() const {
   return CountUnnumbered() > 0 || HasNumberedPendingWrites();
 }
 
-bool LogWindow::HasNumberedPendingWrites() const { return !ListPendingSlots(*this).empty(); }
+bool LogWindow::HasNumberedPendingWrites() const {
+  return std::ranges::any_of(ListPendingSlots(*this),
+                             [](const Slot* slot) { return slot->request.entry.HasBlocks(); });
+}
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {
   const auto slot = std::find_if(slots_.rbegin(), slots_.rend(), [block](const Slot& candidate) {

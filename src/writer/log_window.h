@@ -52,6 +52,9 @@ class LogWindow {
   // a whole block for a client's write of a part of it.
   void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
   void NumberNext(uint64_t epoch, TimePoint now);
+  // Numbers a snapshot's marker ahead of the unnumbered writes. It is sent again like a write, but
+  // is none for HasPendingWrites.
+  void NumberMarker(LogEntry marker, Callback<Status> done, uint64_t epoch, TimePoint now);
   // Runs the callbacks of the entries up to `seq`.
   void CompleteThrough(uint64_t seq, TimePoint now);
   // Drops the completed entries up to `seq`.

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "protocol/snapshot_messages.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -99,6 +100,13 @@ void MemberSession::ScheduleRetry() { retry_timer_.Start(retry_delay_.TakeDelay(
 void MemberSession::RecordSentMarks(const LogMarks& marks) {
   sent_marks_ = marks;
   marks_time_ = client_.GetLoop().GetTime();
+}
+
+void MemberSession::SetAttachLayout(const VolumeLayout& layout) {
+  const bool has_new_request = layout.settings.snapshots.request_generation >
+                               request_.layout.settings.snapshots.request_generation;
+  request_.layout = layout;
+  if (has_new_request && exchange_) exchange_->Send(WriterLayout{layout});
 }
 
 void MemberSession::Detach(const LogMarks& marks) {

@@ -106,7 +106,9 @@ class MemberSession : private Exchange::Handler {
   // session already has stays in place meanwhile.
   void Attach(AttachRequest request);
   void SetAttachMode(AttachMode mode) { request_.mode = mode; }
-  void SetAttachLayout(const VolumeLayout& layout) { request_.layout = layout; }
+  // The writer keeps its epoch under `layout`. The member gets it ahead of a marker that it
+  // requests.
+  void SetAttachLayout(const VolumeLayout& layout);
   // Gives up the claim and stops asking.
   void Detach(const LogMarks& marks);
   // Treats the member as unreachable, because of `error`.

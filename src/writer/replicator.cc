@@ -7,6 +7,8 @@
 #include <array>
 #include <utility>
 
+#include "protocol/snapshot_info.h"
+
 namespace walbd {
 namespace {
 
@@ -102,6 +104,7 @@ void Replicator::UpdateLayout(const VolumeLayout& layout) {
   layout_ = layout;
   if (keeps_epoch) {
     for (const auto& member : members_) member->SetAttachLayout(layout);
+    send_timer_.Defer();             // It may request a marker.
     attacher_.ScheduleEvaluation();  // The layout may have come in a rejection, which ended one.
   } else {
     CreateSessions();
@@ -291,6 +294,7 @@ void Replicator::OnSendTimer() {
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
+  if (layout_.settings.snapshots.requested_id != 0) NumberMarker();
   if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite()) {
     NumberEntries();
   }
@@ -301,6 +305,21 @@ void Replicator::SendEntries() {
   }
   witness_.SendIfDue();
   SendStaleMarks();
+}
+
+// A marker changes no block, so any session may append it. Replicas ignore a repeated one.
+void Replicator::NumberMarker() {
+  const SnapshotSettings& request = layout_.settings.snapshots;
+  if (attacher_.GetPhase() != Phase::kActive || request.request_generation <= marker_generation_)
+    return;
+  marker_generation_ = request.request_generation;
+  loop_.CountEvent("writer.marker_appended");
+  // The command that waits for the snapshot learns of the commit from the members.
+  const auto on_committed = [this](const Status& /*status*/) {
+    for (const auto& member : members_) member->ExpediteMarks();
+  };
+  window_.NumberMarker(MakeSnapshotMarker(request.requested_id, marker_generation_), on_committed,
+                       attacher_.GetEpoch().epoch, loop_.GetTime());
 }
 
 void Replicator::TrimWindow() {

@@ -78,6 +78,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void AdvanceCommit();
   void OnSendTimer();
   void SendEntries();
+  void NumberMarker();
   void NumberEntries();
   void StartPacingPhase(TimePoint now);
   bool IsLagging(const MemberSession& member, TimePoint now);
@@ -92,6 +93,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   VolumeLayout layout_;
   LogWindow window_;
   LogMarks marks_;
+  uint64_t marker_generation_ = 0;  // Of the last marker that the session has appended.
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
   WritePacer pacer_{loop_.GetTime()};

@@ -89,6 +89,7 @@ int main(int argc, char** argv) {
                "Write blocks whose CRC32Cs are equal: that of zeros, 0 or 1");
   app.add_flag("--read-errors", options.modes.has_read_errors,
                "Also inject transient read errors on any disk");
+  app.add_flag("--snapshots", options.modes.has_snapshots, "Take, read and delete snapshots");
   app.add_flag("--shards", options.modes.has_shards,
                "Give each store several shards, and move replicas between them");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")

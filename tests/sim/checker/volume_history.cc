@@ -5,9 +5,7 @@
 #include <utility>
 
 namespace walbd::sim {
-namespace {
 
-// `data` starts with the content of `cells`. Stores each cell's write id or kZeroContent.
 Status IdentifyCells(CellRange cells, ByteSpan data, std::span<uint64_t> contents) {
   for (uint64_t cell = cells.begin; cell < cells.end; ++cell) {
     const ByteSpan bytes =
@@ -22,8 +20,6 @@ Status IdentifyCells(CellRange cells, ByteSpan data, std::span<uint64_t> content
   }
   return {};
 }
-
-}  // namespace
 
 size_t VolumeHistory::BeginSession() {
   sessions_.push_back({.begin_time = ++now_});

@@ -14,6 +14,9 @@
 
 namespace walbd::sim {
 
+// `data` starts with the content of `cells`. Stores each cell's write id or kZeroContent.
+Status IdentifyCells(CellRange cells, ByteSpan data, std::span<uint64_t> contents);
+
 // Checks what the clients of one volume send and receive, as it happens. It knows nothing of logs,
 // epochs or replicas. A returned error describes a broken promise.
 //
@@ -26,6 +29,9 @@ class VolumeHistory {
     CellRange cells;
     LogicalTime start_time = 0;
   };
+
+  LogicalTime AdvanceTime() { return ++now_; }
+  const WriteLog& GetWriteLog() const { return write_log_; }
 
   // Returns the session's index.
   size_t BeginSession();

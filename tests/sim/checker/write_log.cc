@@ -8,8 +8,9 @@ void WriteLog::ForgetAcknowledgements() {
   for (auto& [write_id, write] : writes_) write.acknowledgement_time = kNever;
 }
 
-Result<WriteLog::Point> WriteLog::FindPoint(std::span<const uint64_t> contents) const {
-  Point point{.content_times = std::vector<LogicalTime>(contents.size())};
+Result<WriteLog::Point> WriteLog::FindPoint(std::span<const uint64_t> contents,
+                                            LogicalTime min_time) const {
+  Point point{.time = min_time, .content_times = std::vector<LogicalTime>(contents.size())};
   auto& [point_time, content_times] = point;
   for (const auto& [write_id, write] : writes_) {
     const uint64_t end_cell = std::min<uint64_t>(write.cells.end, contents.size());
@@ -27,11 +28,26 @@ Result<WriteLog::Point> WriteLog::FindPoint(std::span<const uint64_t> contents) 
       if (content_times[cell] > write.start_time) continue;
       return MakeError(ErrorCode::kCorruption,
                        "block {} holds write {} and lacks write {}, although the volume holds a "
-                       "write that began after that was acknowledged",
+                       "write that began after that was acknowledged, or its snapshot began later",
                        cell / kCellsPerBlock, contents[cell], write_id);
     }
   }
   return point;
+}
+
+Status WriteLog::CheckSnapshot(std::span<const uint64_t> contents, LogicalTime begin_time,
+                               LogicalTime end_time) const {
+  WriteLog earlier_writes = *this;
+  absl::erase_if(earlier_writes.writes_,
+                 [end_time](const auto& entry) { return entry.second.start_time > end_time; });
+  for (size_t cell = 0; cell < contents.size(); ++cell) {
+    if (contents[cell] == kZeroContent || earlier_writes.writes_.contains(contents[cell])) continue;
+    return MakeError(ErrorCode::kCorruption,
+                     "block {} holds write {}, which began after the snapshot was created",
+                     cell / kCellsPerBlock, contents[cell]);
+  }
+  const Result<Point> point = earlier_writes.FindPoint(contents, begin_time);
+  return point ? Status() : std::unexpected(point.error());
 }
 
 }  // namespace walbd::sim

@@ -31,7 +31,12 @@ class WriteLog {
   // Fails unless `contents`, a write id or kZeroContent for each cell, is one point of the history:
   // it lacks no write that was acknowledged before its newest acknowledged write began. The other
   // writes in it may be those of a session that was fenced long before.
-  Result<Point> FindPoint(std::span<const uint64_t> contents) const;
+  // Nor does it lack one that was acknowledged before `min_time`.
+  Result<Point> FindPoint(std::span<const uint64_t> contents, LogicalTime min_time = 0) const;
+  // Fails unless `contents` is such a point from `begin_time` on, without the effect of any write
+  // that began after `end_time`.
+  Status CheckSnapshot(std::span<const uint64_t> contents, LogicalTime begin_time,
+                       LogicalTime end_time) const;
 
  private:
   struct Write {

@@ -9,6 +9,7 @@
 
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/snapshot_operator.h"
 #include "tests/sim/cluster/volume_commands.h"
 #include "tests/sim/random_run/catalog_loss.h"
 #include "tests/sim/random_run/copy_run.h"
@@ -34,6 +35,7 @@ class RandomRun {
         volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
+    if (modes.has_snapshots) snapshot_operator_.emplace(cluster);
     if (modes.has_read_errors) injector_.EnableReadErrors();
     if (modes.has_shards) shard_move_task_.Spawn(MoveReplicasBetweenShards(cluster));
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
@@ -58,6 +60,7 @@ class RandomRun {
         for (Client* client : cluster_.ListClients()) client->session.Close();
       }
       CheckConvergence(cluster_);
+      if (snapshot_operator_) snapshot_operator_->CheckConvergence();
       damager_.RecordConvergence();
     }
     CheckCatalogLossReports();
@@ -65,14 +68,21 @@ class RandomRun {
     RestoreAndRebuildCatalog(cluster_, old_snapshot_);
     damager_.RestartNodesBehindBackup();
     CheckConvergence(cluster_);
+    if (snapshot_operator_) snapshot_operator_->CheckConvergence();
   }
 
  private:
+  bool HasAdminTasks() const {
+    return admin_tasks_.GetTaskCount() > 0 || (snapshot_operator_ && !snapshot_operator_->IsIdle());
+  }
+
   void RunStep() {
     if (vm_operator_) vm_operator_->RunStep();
     for (CheckedVolume* volume : cluster_.GetVolumes()) {
       if (cluster_.ListClients(volume).empty() && random_.GenerateBool(0.8)) AddClient(*volume);
     }
+    for (int count = 0; snapshot_operator_ && count < 2; ++count)
+      snapshot_operator_->StartRandomOperation();
     AddLoad();
     const std::string host = WaitForFaultTime();
     if (!cluster_.GetVolumes().empty() && random_.GenerateBool(session_change_probability_)) {
@@ -237,7 +247,7 @@ class RandomRun {
 
   bool TryLoseQuorum() {
     WaitForFaultTime();
-    if (admin_tasks_.GetTaskCount() > 0 || damager_.HasEverDamagedBlocks()) return false;
+    if (HasAdminTasks() || damager_.HasEverDamagedBlocks()) return false;
     if (vm_operator_ && !vm_operator_->TryBeginForcedRecovery()) return false;
     injector_.CancelRecoveries();
     const auto on_recovered = [this] {
@@ -329,7 +339,7 @@ class RandomRun {
                                        return node.IsServing() &&
                                               node.GetDisk().GetPendingOperationCount() == 0;
                                      }) &&
-                 admin_tasks_.GetTaskCount() == 0 && !injector_.HasActiveDrains();
+                 !HasAdminTasks() && !injector_.HasActiveDrains();
         },
         kConvergenceTimeout);
     if (has_recovered) return;
@@ -374,6 +384,7 @@ class RandomRun {
   std::optional<std::string> event_host_;        // Present during WaitForInfrequentEvent.
   // Present in the runs that have VMs. It then gives the commands that move or delete a volume.
   std::optional<VmOperator> vm_operator_;
+  std::optional<SnapshotOperator> snapshot_operator_;
   TaskGroup admin_tasks_;
   TaskGroup shard_move_task_;
 };
@@ -384,6 +395,11 @@ RunResult RunSeed(uint64_t seed, RunModes modes) {
   SetCrcCollisions(modes.has_crc_collisions);
   Random option_random(~seed);
   ClusterOptions options = GenerateClusterOptions(option_random);
+  // Each delta takes two extents. A large volume has several data extents and index pages in one.
+  if (modes.has_snapshots) {
+    options.node.disk_size += kGiB;
+    if (seed % 4 == 0) options.volume_block_counts.front() += 4096;
+  }
   if (modes.has_shards) {
     const auto shard_count = static_cast<uint32_t>(option_random.GenerateBetween(2, 4));
     options.node.SetShards(shard_count, option_random.GenerateBetween(2, shard_count));

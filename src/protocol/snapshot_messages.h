@@ -1,0 +1,74 @@
+#pragma once
+
+// The messages about snapshots. They need kFeatureFormatVersion. A replica that is resyncing or
+// suspect answers the requests with kUnavailable. One that lacks the snapshot answers kNotFound.
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/admin_messages.h"
+#include "protocol/snapshot_info.h"
+
+namespace walbd {
+
+// From a writer, ahead of a marker: the layout that requests it. A member may not have it yet.
+struct WriterLayout {
+  VolumeLayout layout;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.layout); }
+};
+
+struct ListSnapshotsReply {
+  SnapshotList list;
+  uint64_t layout_generation = 0;
+  SnapshotSettings settings;  // Of that layout.
+  bool can_reserve = false;   // See SnapshotSet::CheckReservation. Only for `checks_space`.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.list, self.layout_generation, self.settings, self.can_reserve);
+  }
+};
+
+// The reply covers every marker that the replica has committed.
+struct ListSnapshotsRequest {
+  using Reply = ListSnapshotsReply;
+  uint64_t replica_id = 0;
+  uint64_t min_commit_seq = 0;
+  // The replica waits for a short time for a marker of at least this generation.
+  uint64_t awaited_generation = 0;
+  bool checks_space = false;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.min_commit_seq, self.awaited_generation, self.checks_space);
+  }
+};
+
+// Lists the blocks that were written, or discarded while they had data, after a snapshot. The last
+// page ends at kMaxVolumeBlocks.
+struct ListSnapshotChangesRequest {
+  using Reply = ListBlocksReply;
+  uint64_t replica_id = 0;
+  uint64_t snapshot_id = 0;
+  // The list ends at this later snapshot. If it is 0, the list ends at the first later snapshot
+  // from `end_seq` on, or else reaches at least to the entry before `end_seq`, which is committed.
+  uint64_t end_snapshot_id = 0;
+  uint64_t end_seq = 0;
+  uint64_t first_block = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.snapshot_id, self.end_snapshot_id, self.end_seq, self.first_block);
+  }
+};
+
+// It needs no epoch and no quorum. `min_commit_seq` and `is_for_client` are ignored, and only
+// `data` of the reply is set.
+struct ReadSnapshotRequest : ReadBlocksRequest {
+  uint64_t snapshot_id = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    ReadBlocksRequest::VisitFields(self, visit);
+    visit(self.snapshot_id);
+  }
+};
+
+}  // namespace walbd
