@@ -66,6 +66,12 @@ Task<Result<std::vector<uint64_t>>> PrepareRequest(ClusterAccess cluster, std::s
   std::vector<uint64_t> unknown_ids;
   for (size_t index = 0; index < replies.size(); ++index) {
     if (!replies[index]) continue;
+    if (!replies[index]->has_audited_holes) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the replica of volume {} at {} is still comparing its holes with its "
+                          "peers' after an upgrade; run the command again later",
+                          volume_name, members[index].store.address);
+    }
     if (!replies[index]->can_reserve) {
       co_return MakeError(ErrorCode::kNoSpace,
                           "the store at {} cannot reserve space for a snapshot of volume {}, which "

@@ -21,11 +21,13 @@ struct WriterLayout {
 struct ListSnapshotsReply {
   SnapshotList list;
   uint64_t layout_generation = 0;
-  SnapshotSettings settings;  // Of that layout.
-  bool can_reserve = false;   // See SnapshotSet::CheckReservation. Only for `checks_space`.
+  SnapshotSettings settings;       // Of that layout.
+  bool can_reserve = false;        // See SnapshotSet::CheckReservation. Only for `checks_space`.
+  bool has_audited_holes = false;  // See replica/hole_auditor.h.
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.list, self.layout_generation, self.settings, self.can_reserve);
+    visit(self.list, self.layout_generation, self.settings, self.can_reserve,
+          self.has_audited_holes);
   }
 };
 

@@ -28,9 +28,9 @@ Task<Result<ListSnapshotsReply>> SnapshotService::Answer(ListSnapshotsRequest re
   const Status flushed = co_await FlushThrough(request.min_commit_seq);
   if (!flushed) co_return std::unexpected(flushed.error());
   const VolumeLayout& layout = core_.metadata.layout;
-  co_return ListSnapshotsReply{snapshots_.ListSnapshots(), layout.generation,
-                               layout.settings.snapshots,
-                               request.checks_space && snapshots_.CheckReservation()};
+  co_return ListSnapshotsReply{
+      snapshots_.ListSnapshots(), layout.generation, layout.settings.snapshots,
+      request.checks_space && snapshots_.CheckReservation(), core_.metadata.has_audited_holes};
 }
 
 Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotChangesRequest request) {

@@ -28,7 +28,8 @@ std::map<uint64_t, RunResult> RunSeeds(const std::vector<uint64_t>& seeds, RunMo
                                  << "walbd_sim --seed " << seed
                                  << (modes.has_crc_collisions ? " --crc-collisions" : "")
                                  << (modes.has_read_errors ? " --read-errors" : "")
-                                 << (modes.has_shards ? " --shards" : "");
+                                 << (modes.has_shards ? " --shards" : "")
+                                 << (modes.has_snapshots ? " --snapshots" : "");
                              results[seed] = result;
                            });
   return results;
@@ -156,6 +157,22 @@ TEST(RandomRunTest, SeedsWithShardsPassAndMoveReplicas) {
   }
   EXPECT_THAT(event_names,
               ::testing::IsSupersetOf({"replica.request_redirected", "replica.shard_moved"}));
+}
+
+TEST(RandomRunTest, SeedsWithSnapshotsPassAndImportThem) {
+  std::set<std::string, std::less<>> event_names;
+  for (const bool has_shards : {false, true}) {
+    const RunModes modes{.has_shards = has_shards, .has_snapshots = true};
+    for (const auto& [seed, result] : RunSeeds(ListSeeds(kIsSanitized ? 10
+                                                         : has_shards ? 100
+                                                                      : 300),
+                                               modes)) {
+      for (const EventCount& event : result.events) event_names.insert(event.name);
+    }
+  }
+  EXPECT_THAT(event_names,
+              ::testing::IsSupersetOf({"client.snapshot_read", "client.snapshot_changes_listed",
+                                       "replica.snapshot_imported", "store.snapshot_merged"}));
 }
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {

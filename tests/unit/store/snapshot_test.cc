@@ -1,0 +1,251 @@
+// Snapshots in one store: power cuts, space and damage. crash_test.cc has the random operations.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "base/checksum.h"
+#include "store/snapshot_format.h"
+#include "tests/unit/store/store_harness.h"
+
+namespace walbd {
+namespace {
+
+using ::testing::ElementsAre;
+
+// One replica. A snapshot's id is also the generation of its marker.
+class SnapshotHarness : public StoreHarness {
+ public:
+  explicit SnapshotHarness(uint64_t block_count, const HarnessOptions& options = {})
+      : StoreHarness(options) {
+    CreateReplica(1, block_count);
+  }
+
+  ReplicaLog& GetLog() const { return GetReplica(1); }
+  SnapshotSet& GetSet() const { return GetLog().GetSnapshots(); }
+  uint64_t CountAllocatedExtents() const {
+    return store->GetStatistics().allocated_bytes / kExtentSize;
+  }
+
+  void Commit(const LogEntry& entry) { GetLog().Commit(Append(GetLog(), entry)); }
+  void Write(BlockRange blocks, Tag first_tag) {
+    for (uint32_t index = 0; index < blocks.count; index += kMaxEntryBlocks) {
+      Commit(MakeWrite({blocks.first + index, std::min(kMaxEntryBlocks, blocks.count - index)},
+                       first_tag + index));
+    }
+  }
+  void Mark(uint64_t snapshot_id) { Commit(MakeSnapshotMarker(snapshot_id, snapshot_id)); }
+  void Delete(uint64_t snapshot_id) { simulation.RunTask(GetSet().DeleteSnapshot(snapshot_id)); }
+  void Settle() {
+    Flush(GetLog());
+    simulation.RunFor(5s);
+  }
+  Result<Tags> ReadSnapshot(uint64_t snapshot_id, BlockRange blocks) {
+    return simulation.RunTask(GetSet().ReadBlocks(snapshot_id, {blocks})).transform(GetTags);
+  }
+  std::vector<BlockRange> ListChanges(uint64_t snapshot_id, uint64_t end_seq) {
+    const uint64_t block_count = GetLog().GetBlockCount();
+    return simulation.RunTask(GetSet().ListChangedBlocks(snapshot_id, end_seq, 0, block_count))
+        .value()
+        .ranges;
+  }
+};
+
+Tags MakeTagRun(Tag first_tag, size_t count) {
+  Tags tags(count);
+  std::iota(tags.begin(), tags.end(), first_tag);
+  return tags;
+}
+
+// The steps are a copy, an adoption, a marker within a round, a deletion and its merge.
+TEST(SnapshotTest, P9PowerCutAtEveryOperationKeepsEachSnapshot) {
+  constexpr BlockRange kAllBlocks{0, 2 * kExtentBlocks};
+  bool has_finished = false;
+  for (uint64_t step = 0; !has_finished && !HasFailure(); ++step) {
+    SCOPED_TRACE(testing::Message() << "operation " << step);
+    SnapshotHarness harness(kAllBlocks.count, {.seed = step, .journal_size = 32 * kMiB});
+    harness.Write({kExtentBlocks - 16, kExtentBlocks + 16}, 10000);
+    harness.Mark(1);
+    harness.Flush(harness.GetLog());
+    const Tags first_tags = harness.Read(harness.GetLog(), kAllBlocks);
+    harness.Write({kExtentBlocks - 20, 8}, 20000);
+    harness.Mark(2);
+    harness.Write({kExtentBlocks - 14, 8}, 30000);
+    harness.Commit(MakeZero({kExtentBlocks, kExtentBlocks}));
+    harness.Mark(3);
+    harness.WaitUntilDurable(harness.GetLog());
+    const Tags last_tags = harness.Read(harness.GetLog(), kAllBlocks);
+    harness.Write({kExtentBlocks - 32, 24}, 40000);
+    harness.WaitUntilDurable(harness.GetLog());
+
+    const uint64_t end_count = harness.disk.GetOperationCount() + step;
+    TaskGroup deletion;
+    harness.GetLog().Flush([&] { deletion.Spawn(harness.GetSet().DeleteSnapshot(2)); });
+    has_finished = !harness.simulation.RunUntil(
+        [&] { return harness.disk.GetOperationCount() >= end_count; }, 10s);
+    EXPECT_TRUE(!has_finished ||
+                (harness.simulation.GetEventCount("store.snapshot_merged") > 0 &&
+                 harness.simulation.GetEventCount("store.snapshot_extent_adopted") > 0));
+    deletion.CancelAll();
+    harness.Restart();
+    harness.Settle();
+    EXPECT_EQ(harness.ReadSnapshot(1, kAllBlocks), first_tags);
+    EXPECT_EQ(harness.ReadSnapshot(3, kAllBlocks), last_tags);
+    EXPECT_EQ(harness.Read(harness.GetLog(), {kExtentBlocks - 32, 24}), MakeTagRun(40000, 24));
+  }
+}
+
+TEST(SnapshotTest, ChangesAreExactAndIncludeDiscardsOfData) {
+  SnapshotHarness harness(kExtentBlocks);
+  harness.Write({0, 20}, 100);
+  harness.Mark(1);
+  harness.Write({3, 2}, 200);
+  harness.Commit(MakeZero({15, 30}));
+  harness.Write({500, 1}, 300);
+  harness.Mark(2);
+  const uint64_t second_seq = harness.GetLog().GetLastPosition().seq;
+  harness.Write({7, 1}, 400);
+  harness.Flush(harness.GetLog());
+  EXPECT_THAT(harness.ListChanges(1, second_seq),
+              ElementsAre(BlockRange{3, 2}, BlockRange{15, 5}, BlockRange{500, 1}));
+  EXPECT_THAT(harness.ListChanges(2, UINT64_MAX), ElementsAre(BlockRange{7, 1}));
+}
+
+TEST(SnapshotTest, ScatteredOverwritesTakeTheirOwnBytesAndOneIndexExtent) {
+  constexpr uint32_t kExtentCount = 12;
+  SnapshotHarness harness(kExtentCount * kExtentBlocks);
+  harness.Write({0, kExtentCount * kExtentBlocks}, 1);
+  harness.Mark(1);
+  for (int pass = 0; pass < 2; ++pass) {
+    for (uint64_t index = 0; index < 2 * kExtentBlocks; ++index)
+      harness.Write({index * 6, 1}, 50000);
+  }
+  harness.Settle();
+  EXPECT_EQ(harness.CountAllocatedExtents(), kExtentCount + 3);
+  EXPECT_EQ(harness.GetSet().ListSnapshots().snapshots.at(0).allocated_bytes, 3 * kExtentSize);
+  harness.Delete(1);
+  harness.Settle();
+  EXPECT_EQ(harness.CountAllocatedExtents(), kExtentCount);
+}
+
+TEST(SnapshotTest, EachOf256SnapshotsKeepsItsVersionAcrossARestartAndMerges) {
+  SnapshotHarness harness(kExtentBlocks, {.device_size = 4 * kGiB});
+  for (uint64_t id = 1; id <= 256; ++id) {
+    harness.Write({0, 1}, id);
+    harness.Write({id, 1}, 1000 + id);
+    harness.Mark(id);
+  }
+  harness.Flush(harness.GetLog());
+  for (uint64_t id = 2; id <= 256; id += 2) harness.Delete(id);
+  harness.Restart();
+  harness.Settle();
+  for (uint64_t id = 1; id <= 256; id += 2) {
+    Tags expected = MakeTagRun(1000, id + 1);
+    expected.front() = id;
+    expected.resize(257, kHoleTag);
+    ASSERT_EQ(harness.ReadSnapshot(id, {0, 257}), expected) << "snapshot " << id;
+  }
+  EXPECT_EQ(harness.CountAllocatedExtents(), 1 + 2 * 128U);
+}
+
+TEST(SnapshotTest, FullStoreDelaysWritesAndNeverTheFlusherOrADeletion) {
+  constexpr BlockRange kAllBlocks{0, 3 * kExtentBlocks};
+  SnapshotHarness harness(kAllBlocks.count, {.device_size = 104 * kMiB});
+  ReplicaLog& log = harness.GetLog();
+  harness.Write(kAllBlocks, 10000);
+  harness.Mark(1);
+  uint64_t snapshot_id = 1;
+  LogEntry refused;
+  for (uint64_t block = 0; refused.blocks.count == 0; block += 8) {
+    if (block == kAllBlocks.count) {
+      harness.Mark(++snapshot_id);
+      block = 0;
+    }
+    LogEntry entry = MakeWrite({block, 8}, 20000);
+    AssignPosition(entry, log.GetLastPosition());
+    if (!log.TryAdmit(entry)) harness.Settle();
+    if (log.TryAdmit(entry)) {
+      log.Append(entry);
+      log.Commit(entry.position.seq);
+    } else {
+      refused = entry;
+    }
+  }
+  ASSERT_GT(snapshot_id, 2U);
+  EXPECT_EQ(harness.store->GetStatistics().journal_unflushed_bytes, 0U);
+  EXPECT_EQ(harness.GetSet().CheckReservation().error().code, ErrorCode::kNoSpace);
+  harness.Delete(2);
+  harness.Commit(refused);
+  harness.Settle();
+  EXPECT_EQ(harness.ReadSnapshot(1, kAllBlocks), MakeTagRun(10000, kAllBlocks.count));
+  EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
+}
+
+TEST(SnapshotTest, DamagedAndUnreadableBlocksStayDamagedUntilTheyAreRepaired) {
+  SnapshotHarness harness(kExtentBlocks);
+  harness.Write({0, 4}, 100);
+  harness.Mark(1);
+  harness.Mark(2);
+  harness.Settle();
+  harness.disk.FlipBit(harness.FindBlock(harness.GetBlockRegion(), 101) + 9);
+  harness.disk.MarkUnreadable(harness.FindBlock(harness.GetBlockRegion(), 102));
+  harness.Write({0, 4}, 200);
+  harness.Settle();
+  EXPECT_THAT(harness.ReadSnapshot(1, {0, 4}).value(),
+              ElementsAre(100, kDamagedTag, kDamagedTag, 103));
+  EXPECT_TRUE(harness.simulation.RunTask(
+      harness.GetSet().RepairBlocks(1, {{1, 2}}, MakeBlockData(101, 2))));
+  harness.Restart();
+  EXPECT_EQ(harness.ReadSnapshot(2, {0, 4}), MakeTagRun(100, 4));
+  harness.Delete(2);
+  harness.Settle();
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
+}
+
+TEST(SnapshotTest, DamagedIndexMakesItsSnapshotIncompleteAndNeverExposesLaterData) {
+  spdlog::set_level(spdlog::level::critical);
+  SnapshotHarness harness(kExtentBlocks);
+  harness.Write({0, 4}, 100);
+  harness.Mark(1);
+  harness.Write({0, 2}, 200);
+  harness.Mark(2);
+  harness.Write({0, 4}, 300);
+  harness.Settle();
+  harness.Kill();
+  // The volume has extent 0. The first delta has its data in extent 1, and its index in extent 2.
+  harness.disk.FlipBit(harness.superblock.GetExtentOffset(2) + sizeof(PreservedBlock));
+  harness.Restart();
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}).error().code, ErrorCode::kUnavailable);
+  harness.Settle();
+  harness.Restart();
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(harness.GetSet().ListSnapshots().snapshots.at(0).is_complete);
+  EXPECT_THAT(harness.ReadSnapshot(2, {0, 4}).value(), ElementsAre(200, 201, 102, 103));
+
+  SnapshotSet& set = harness.GetSet();
+  const SnapshotSet::ImportToken token = set.GetImportToken();
+  EXPECT_TRUE(harness.simulation.RunTask(set.ImportBlocks(1, {{0, 2}}, MakeBlockData(100, 2))));
+  EXPECT_TRUE(harness.simulation.RunTask(set.CompleteImport(1, token)));
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
+}
+
+TEST(SnapshotTest, IndexContinuesInASecondExtent) {
+  constexpr uint32_t kHoleCount = kExtentBlocks * kIndexPageEntries + 300;
+  SnapshotHarness harness(kHoleCount + 1, {.device_size = 2 * kGiB});
+  harness.Write({kHoleCount - 1, 2}, 100);
+  harness.Flush(harness.GetLog());
+  SnapshotSet& set = harness.GetSet();
+  harness.simulation.RunTask(set.StartImport(0, {.snapshots = {{.id = 1, .marker = {1, 1}}}}));
+  const BlockData holes{.checksums = BlockChecksums(kHoleCount, kHoleChecksum)};
+  EXPECT_TRUE(harness.simulation.RunTask(set.ImportBlocks(1, {{0, kHoleCount}}, holes)));
+  EXPECT_TRUE(harness.simulation.RunTask(set.CompleteImport(1, set.GetImportToken())));
+  harness.Restart();
+  Tags expected(600, kHoleTag);
+  expected.back() = 101;
+  EXPECT_EQ(harness.ReadSnapshot(1, {kHoleCount - 599, 600}), expected);
+}
+
+}  // namespace
+}  // namespace walbd
