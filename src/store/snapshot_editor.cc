@@ -11,8 +11,6 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kDeviceRetryDelay = 500ms;
-
 bool NeedsSlot(const BlockSource& source) {
   return !source.content.empty() || source.entry.HasData();
 }
@@ -165,24 +163,29 @@ std::optional<std::vector<uint32_t>> SnapshotEditor::AllocateExtents(const Snaps
   return std::nullopt;
 }
 
-// While the device fails every read, the blocks are not lost, so the flusher waits.
 Task<Buffer> SnapshotEditor::ReadSources(std::span<BlockSource> sources) {
-  auto slot_sources = sources | std::views::filter(NeedsSlot);
-  const Buffer payload = Buffer::Allocate(std::ranges::distance(slot_sources) * kBlockSize);
+  std::vector<BlockSource*> slot_sources;
   std::vector<PreservedBlock> blocks;
-  while (true) {
-    blocks.clear();
-    for (const BlockSource& source : slot_sources) blocks.push_back(source.entry);
+  for (BlockSource& source : sources | std::views::filter(NeedsSlot)) {
+    slot_sources.push_back(&source);
+    blocks.push_back(source.entry);
+  }
+  const Buffer payload = Buffer::Allocate(blocks.size() * kBlockSize);
+  for (ReadRetrier retrier(core_);;) {
     const bool are_readable = co_await ReadPreservedBlocks(core_, blocks, payload);
     if (are_readable) break;
-    const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
-    if (is_device_readable) break;
-    co_await Sleep(core_.loop, kDeviceRetryDelay);
+    const bool may_retry = co_await retrier.WaitForRetry();
+    if (!may_retry) break;
+    // Only a block whose checksum the read has replaced is read again.
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      const uint32_t checksum = slot_sources[index]->entry.checksum;
+      if (std::exchange(blocks[index].checksum, checksum) == checksum)
+        blocks[index].extent = kNoDataExtent;
+    }
   }
-  size_t index = 0;
-  for (BlockSource& source : slot_sources) {
-    std::ranges::copy(source.content.span(), payload.data() + index * kBlockSize);
-    source.entry.checksum = blocks[index++].checksum;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    std::ranges::copy(slot_sources[index]->content.span(), payload.data() + index * kBlockSize);
+    slot_sources[index]->entry.checksum = blocks[index].checksum;
   }
   co_return payload;
 }

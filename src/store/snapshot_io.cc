@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint64_t kLoadedPagesPerRead = 127;  // It divides kExtentBlocks.
 constexpr size_t kMaxConcurrentChecksumLoads = 32;
+constexpr uint32_t kMaxPreservationRetries = 12;
+constexpr Duration kPreservationRetryDelay = 5ms;
 // An index that stays unreadable for this long, on a device that reads other blocks, is lost.
 constexpr Duration kUnreadableIndexTimeout = 30s;
 
@@ -168,6 +170,15 @@ Task<bool> LoadRegionChecksums(StoreCore& core, const ReplicaRecord& replica,
   if (!extents.empty())
     co_await RunConcurrently(core.loop, extents.size(), kMaxConcurrentChecksumLoads, load);
   co_return are_all_loaded;
+}
+
+Task<bool> ReadRetrier::WaitForRetry() {
+  core_.loop.CountEvent("store.snapshot_read_retry");
+  const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
+  failure_count_ = is_device_readable ? failure_count_ + 1 : 0;
+  if (failure_count_ > kMaxPreservationRetries) co_return false;
+  co_await Sleep(core_.loop, failure_count_ * kPreservationRetryDelay + kPreservationRetryDelay);
+  co_return true;
 }
 
 Task<bool> ReadPreservedBlocks(StoreCore& core, std::span<PreservedBlock> blocks,

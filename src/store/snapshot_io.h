@@ -31,6 +31,20 @@ PreservedBlock LocateRegionBlock(StoreCore& core, const ReplicaRecord& replica, 
 Task<bool> LoadRegionChecksums(StoreCore& core, const ReplicaRecord& replica,
                                const Roaring& blocks);
 
+// Decides whether the flusher repeats a failed read of content that it is about to overwrite. It
+// waits for as long as the device fails every read, and otherwise for less than a second.
+class ReadRetrier {
+ public:
+  explicit ReadRetrier(StoreCore& core) : core_(core) {}
+
+  // Returns false if the content counts as damaged.
+  Task<bool> WaitForRetry();
+
+ private:
+  StoreCore& core_;
+  uint32_t failure_count_ = 0;  // Since the device last failed every read.
+};
+
 // Reads each of `blocks` that has data to its index in `destination`, without verifying it. One
 // that is unreadable gets the unknown checksum, and the result is then false. All reads start at
 // once, and a flush round waits for them before it overwrites any block.

@@ -17,7 +17,6 @@ namespace {
 constexpr size_t kMaxConcurrentReplicas = 16;
 constexpr uint64_t kMaxPendingCopies = 256;
 constexpr size_t kMaxUnwrittenEntries = 16384;
-constexpr Duration kChecksumRetryDelay = 500ms;
 
 // Passes over a replica's stable entries, and adds the content that each replaces to the delta that
 // is in effect at its seq.
@@ -116,14 +115,12 @@ BlockSource EntryPreserver::LocateBlock(uint32_t block) {
           stored.entry.payload.Slice(index * kBlockSize, kBlockSize)};
 }
 
-// While the device fails every read, the checksums are not lost, so the flusher waits.
 Task<> EntryPreserver::LoadChecksums(const Roaring& blocks) {
-  while (true) {
+  for (ReadRetrier retrier(core_);;) {
     const bool are_loaded = co_await LoadRegionChecksums(core_, replica_, blocks);
     if (are_loaded) co_return;
-    const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
-    if (is_device_readable) co_return;
-    co_await Sleep(core_.loop, kChecksumRetryDelay);
+    const bool may_retry = co_await retrier.WaitForRetry();
+    if (!may_retry) co_return;
   }
 }
 

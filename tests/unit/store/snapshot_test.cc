@@ -43,7 +43,9 @@ class SnapshotHarness : public StoreHarness {
     simulation.RunFor(5s);
   }
   Result<Tags> ReadSnapshot(uint64_t snapshot_id, BlockRange blocks) {
-    return simulation.RunTask(GetSet().ReadBlocks(snapshot_id, {blocks})).transform(GetTags);
+    const Result<BlockData> data = simulation.RunTask(GetSet().ReadBlocks(snapshot_id, {blocks}));
+    if (!data) return std::unexpected(data.error());
+    return GetTags(*data);
   }
   std::vector<BlockRange> ListChanges(uint64_t snapshot_id, uint64_t end_seq) {
     const uint64_t block_count = GetLog().GetBlockCount();
@@ -152,7 +154,7 @@ TEST(SnapshotTest, EachOf256SnapshotsKeepsItsVersionAcrossARestartAndMerges) {
 
 TEST(SnapshotTest, FullStoreDelaysWritesAndNeverTheFlusherOrADeletion) {
   constexpr BlockRange kAllBlocks{0, 3 * kExtentBlocks};
-  SnapshotHarness harness(kAllBlocks.count, {.device_size = 104 * kMiB});
+  SnapshotHarness harness(kAllBlocks.count, {.device_size = 136 * kMiB});
   ReplicaLog& log = harness.GetLog();
   harness.Write(kAllBlocks, 10000);
   harness.Mark(1);
@@ -200,6 +202,22 @@ TEST(SnapshotTest, DamagedAndUnreadableBlocksStayDamagedUntilTheyAreRepaired) {
   harness.Restart();
   EXPECT_EQ(harness.ReadSnapshot(2, {0, 4}), MakeTagRun(100, 4));
   harness.Delete(2);
+  harness.Settle();
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
+}
+
+TEST(SnapshotTest, TransientReadErrorsLoseNoPreservedBlock) {
+  SnapshotHarness harness(kExtentBlocks);
+  harness.Write({0, 4}, 100);
+  harness.Mark(1);
+  harness.Settle();
+  harness.disk.FailNextReads(harness.FindBlock(harness.GetBlockRegion(), 101), 10);
+  harness.Write({0, 2}, 200);
+  harness.Settle();
+  harness.disk.GetOptions().read_error_probability = 1;
+  harness.Write({2, 2}, 300);
+  harness.simulation.RunFor(60s);
+  harness.disk.GetOptions().read_error_probability = 0;
   harness.Settle();
   EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
 }
