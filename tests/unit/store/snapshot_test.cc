@@ -167,8 +167,9 @@ TEST(SnapshotTest, FullStoreDelaysWritesAndNeverTheFlusherOrADeletion) {
     }
     LogEntry entry = MakeWrite({block, 8}, 20000);
     AssignPosition(entry, log.GetLastPosition());
-    if (!log.TryAdmit(entry)) harness.Settle();
-    if (log.TryAdmit(entry)) {
+    const bool is_admitted = log.TryAdmit(entry);
+    if (!is_admitted) harness.Settle();
+    if (is_admitted || log.TryAdmit(entry)) {
       log.Append(entry);
       log.Commit(entry.position.seq);
     } else {
