@@ -19,4 +19,5 @@
 
 #include "admin/attachment_operations.h"  // IWYU pragma: export
 #include "admin/node_operations.h"        // IWYU pragma: export
+#include "admin/snapshot_operations.h"    // IWYU pragma: export
 #include "admin/volume_operations.h"      // IWYU pragma: export

@@ -98,15 +98,6 @@ Status RunListAttachments(ClusterClient& client, const AttachmentArguments& argu
   return {};
 }
 
-CLI::Option* AddNameOption(CLI::App& command, const std::string& option_name, std::string& value,
-                           const std::string& kind, const std::string& description) {
-  return command.add_option(option_name, value, description)
-      ->check([kind](const std::string& name) {
-        const Status valid = ValidateName(kind, name);
-        return valid ? "" : valid.error().message;
-      });
-}
-
 }  // namespace
 
 void AddAttachmentCommands(CommandLine& command_line) {

@@ -26,6 +26,17 @@ void SetClusterAction(CommandLine& command_line, CLI::App& command,
       });
 }
 
+// `kind` is that of ValidateName.
+inline CLI::Option* AddNameOption(CLI::App& command, const std::string& option_name,
+                                  std::string& value, const std::string& kind,
+                                  const std::string& description) {
+  return command.add_option(option_name, value, description)
+      ->check([kind](const std::string& name) {
+        const Status valid = ValidateName(kind, name);
+        return valid ? "" : valid.error().message;
+      });
+}
+
 inline void AddJsonFlag(CLI::App& command, bool& prints_json) {
   command.add_flag("--json", prints_json, "Print JSON");
 }

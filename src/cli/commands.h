@@ -21,6 +21,8 @@ void AddCatalogCommands(CommandLine& command_line);
 void AddHelpCommands(CommandLine& command_line);
 // `walbd attachment create`, `delete` and `list`.
 void AddAttachmentCommands(CommandLine& command_line);
+// `walbd snapshot create`, `delete` and `list`.
+void AddSnapshotCommands(CommandLine& command_line);
 // `walbd volume ...`.
 void AddVolumeCommands(CommandLine& command_line);
 

@@ -44,6 +44,7 @@ int main(int argument_count, char** arguments) {
   walbd::AddDevCommand(command_line);
   walbd::AddClusterCommands(command_line);
   walbd::AddVolumeCommands(command_line);
+  walbd::AddSnapshotCommands(command_line);
   walbd::AddAttachmentCommands(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);

@@ -210,8 +210,7 @@ Result<SnapshotRecord> FindSnapshotRecord(const VolumeRecord& record, std::strin
 }
 
 Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
-                                            std::string snapshot_name,
-                                            std::chrono::seconds unix_time) {
+                                            std::string snapshot_name) {
   Catalog catalog(cluster.metadata);
   Status status = ValidateName("snapshot", snapshot_name);
   if (status)
@@ -219,9 +218,10 @@ Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string v
   if (!status) co_return std::unexpected(status.error());
   const Result<std::vector<uint64_t>> unknown_ids = co_await PrepareRequest(cluster, volume_name);
   if (!unknown_ids) co_return std::unexpected(unknown_ids.error());
-  SnapshotRecord snapshot{.id = cluster.stores.GetLoop().GenerateRandom() | 1,
-                          .name = std::move(snapshot_name),
-                          .unix_time_s = static_cast<uint64_t>(unix_time.count())};
+  SnapshotRecord snapshot{
+      .id = cluster.stores.GetLoop().GenerateRandom() | 1,
+      .name = std::move(snapshot_name),
+      .unix_time_s = static_cast<uint64_t>(cluster.stores.GetLoop().GetUnixTime() / 1s)};
   status = co_await CommitMarker(cluster, volume_name, snapshot, *unknown_ids);
   if (snapshot.size_bytes == 0) co_return std::unexpected(status.error());  // Nothing is recorded.
   const RecordEditor end_request = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) {

@@ -2,7 +2,6 @@
 
 // Administrative operations on a volume's snapshots, with the contract of controller/admin.h.
 
-#include <chrono>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -22,10 +21,9 @@ struct SnapshotStatus {
 // Takes a snapshot (P9), whether a client is attached or not. It returns when the marker is
 // committed. After an error the snapshot is deleted again, as far as the cluster allows. Fails with
 // kAlreadyExists for a name in use, and with kNoSpace if a member cannot reserve the bytes that the
-// volume has allocated once more. `unix_time` is recorded.
+// volume has allocated once more.
 Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
-                                            std::string snapshot_name,
-                                            std::chrono::seconds unix_time);
+                                            std::string snapshot_name);
 
 // Returns when a quorum has the layout without the snapshot. The space returns in the background.
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/backoff.h"
-#include "base/checksum.h"
 #include "io/concurrency.h"
+#include "protocol/snapshot_client.h"
 #include "protocol/validation.h"
 #include "replica/snapshot_keeper.h"
 
@@ -19,45 +19,7 @@ namespace {
 constexpr size_t kMaxConcurrentImportBatches = 32;
 constexpr Backoff kImportRetryDelay(100ms, 2s);
 
-// Returns `data` with the intact blocks of `other`, which describes the same blocks.
-BlockData MergeIntactBlocks(const BlockData& data, const BlockData& other) {
-  BlockData merged{.payload = Buffer::Allocate(data.checksums.size() * kBlockSize)};
-  const uint8_t* bytes = data.payload.data();
-  const uint8_t* other_bytes = other.payload.data();
-  size_t size = 0;
-  for (uint32_t index = 0; index < data.checksums.size(); ++index) {
-    const bool is_damaged = std::ranges::binary_search(data.damaged_indexes, index);
-    if (is_damaged && std::ranges::binary_search(other.damaged_indexes, index))
-      merged.damaged_indexes.push_back(index);
-    merged.checksums.push_back((is_damaged ? other : data).checksums[index]);
-    if (merged.checksums.back() != kHoleChecksum) {
-      std::copy_n(is_damaged ? other_bytes : bytes, kBlockSize, merged.payload.data() + size);
-      size += kBlockSize;
-    }
-    if (data.checksums[index] != kHoleChecksum) bytes += kBlockSize;
-    if (other.checksums[index] != kHoleChecksum) other_bytes += kBlockSize;
-  }
-  merged.payload = merged.payload.Slice(0, size);
-  return merged;
-}
-
 }  // namespace
-
-Task<Result<BlockData>> ReadSnapshotFromPeers(ReplicaCore& core, std::vector<Member> peers,
-                                              uint64_t snapshot_id, std::vector<BlockRange> ranges,
-                                              ReadPriority priority) {
-  Result<BlockData> data = MakeError(
-      ErrorCode::kUnavailable, "no peer has supplied blocks of snapshot {:016x}", snapshot_id);
-  for (const Member& peer : peers) {
-    ReadSnapshotRequest request{
-        {.replica_id = peer.replica_id, .ranges = ranges, .priority = priority}, snapshot_id};
-    Result<ReadBlocksReply> reply = co_await core.CallPeer(peer, std::move(request));
-    if (!reply || !IsValidBlockData(reply->data, CountBlocks(ranges))) continue;
-    data = data ? MergeIntactBlocks(*data, reply->data) : std::move(reply->data);
-    if (data->damaged_indexes.empty()) break;
-  }
-  co_return data;
-}
 
 Task<> SnapshotImporter::RunResyncPhase() {
   if (!snapshots_.HasHadMarker() && !core_.has_peer_with_marker) co_return;
@@ -196,7 +158,7 @@ Task<Status> SnapshotImporter::ImportFromPeer(Member source, Import import) {
   co_return completed;
 }
 
-Task<> SnapshotImporter::ImportBatch(const std::vector<Member>& peers, const Import& import,
+Task<> SnapshotImporter::ImportBatch(std::vector<Member>& peers, const Import& import,
                                      const std::vector<BlockRange>& ranges, Status& status) {
   if (!status) co_return;
   const uint64_t snapshot_id = import.snapshot.id;
@@ -204,9 +166,9 @@ Task<> SnapshotImporter::ImportBatch(const std::vector<Member>& peers, const Imp
   const BackgroundScheduler::Permit permit = co_await core_.context.GetBackground().Acquire(
       is_urgent ? BackgroundWork::kUrgentCopy : BackgroundWork::kCopy,
       CountBlocks(ranges) * kBlockSize);
-  const Result<BlockData> data =
-      co_await ReadSnapshotFromPeers(core_, peers, snapshot_id, ranges,
-                                     is_urgent ? ReadPriority::kUrgent : ReadPriority::kBackground);
+  const Result<BlockData> data = co_await ReadSnapshotFromMembers(
+      core_.context.GetPeers(), peers, snapshot_id, ranges,
+      is_urgent ? ReadPriority::kUrgent : ReadPriority::kBackground);
   if (!data) {
     status = std::unexpected(data.error());
     co_return;

@@ -12,12 +12,6 @@ namespace walbd {
 
 class SnapshotKeeper;
 
-// Reads blocks of a snapshot from each of `peers` in turn, until all are intact. Blocks that no
-// peer supplies are damaged in the result. It fails if no peer answers.
-Task<Result<BlockData>> ReadSnapshotFromPeers(ReplicaCore& core, std::vector<Member> peers,
-                                              uint64_t snapshot_id, std::vector<BlockRange> ranges,
-                                              ReadPriority priority);
-
 // Makes a replica's incomplete snapshots complete. For each, from the newest to the oldest, it
 // copies from a peer the blocks that changed before the next snapshot (journal/snapshots.md).
 class SnapshotImporter {
@@ -44,7 +38,7 @@ class SnapshotImporter {
   Task<Result<SnapshotList>> FetchSourceList();
   Task<Status> ImportFromAnyPeer(Import import);
   Task<Status> ImportFromPeer(Member source, Import import);
-  Task<> ImportBatch(const std::vector<Member>& peers, const Import& import,
+  Task<> ImportBatch(std::vector<Member>& peers, const Import& import,
                      const std::vector<BlockRange>& ranges, Status& status);
 
   ReplicaCore& core_;

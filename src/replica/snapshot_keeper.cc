@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "protocol/snapshot_client.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -87,8 +88,9 @@ Task<bool> SnapshotKeeper::RepairBatch(uint64_t snapshot_id) {
       known_blocks.size() > kMaxReadBlocks ? core_.loop.GenerateRandom() % known_blocks.size() : 0);
   for (size_t count = 0; count < kMaxReadBlocks && position != known_blocks.end(); ++count)
     AppendBlock(ranges, *position++);
-  const Result<BlockData> copy = co_await ReadSnapshotFromPeers(
-      core_, core_.GetPeers(), snapshot_id, ranges, ReadPriority::kForeground);
+  std::vector<Member> peers = core_.GetPeers();
+  const Result<BlockData> copy = co_await ReadSnapshotFromMembers(
+      core_.context.GetPeers(), peers, snapshot_id, ranges, ReadPriority::kForeground);
   if (copy) std::ignore = co_await snapshots_.RepairBlocks(snapshot_id, ranges, *copy);
   const Result<BlockData> data = co_await ReadBlocks(snapshot_id, ranges);
   if (!data) {

@@ -7,6 +7,7 @@
 #include "cli/volume/image_transfer.h"
 #include "cli/volume/interruption.h"
 #include "cli/volume/settings_options.h"
+#include "cli/volume/snapshot_export.h"
 #include "controller/assessment.h"
 #include "controller/settings_update.h"
 #include "io/clock.h"
@@ -21,6 +22,7 @@ constexpr const char* kRawFormat = "raw";
 struct ImageArguments {
   std::string name;
   std::string path;
+  std::string snapshot_name;
   std::optional<uint64_t> size_bytes;
   SettingsOptions settings;
   ConversionOptions conversion;
@@ -130,21 +132,33 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   Catalog catalog(client.GetAccess().metadata);
   Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
   if (!layout) return std::unexpected(layout.error());
-  if (const auto& handover = layout->settings.handover) {
+  const bool is_snapshot = !arguments.snapshot_name.empty();
+  if (const auto& handover = layout->settings.handover; handover && !is_snapshot) {
     // Owning the volume could keep the source's restarted gateway out.
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout->name, handover->destination_name);
   }
   const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
-  if (!HasQuorum(*volume, CanVote)) {
+  Result<SnapshotRecord> snapshot;
+  if (is_snapshot) {
+    snapshot = FindSnapshotRecord(volume->record, arguments.snapshot_name);
+    if (!snapshot) return std::unexpected(snapshot.error());
+    if (snapshot->id == volume->record.layout.settings.snapshots.requested_id) {
+      return MakeError(ErrorCode::kConflict, "the creation of snapshot {} has not finished",
+                       snapshot->name);
+    }
+    layout->size_bytes = snapshot->size_bytes;
+  } else if (!HasQuorum(*volume, CanVote)) {
     fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);
   }
   CatchInterruptions();
   const Result<std::unique_ptr<ImageWriter>> image =
       ImageWriter::Create(arguments.path, layout->size_bytes, arguments.may_overwrite);
   if (!image) return std::unexpected(image.error());
-  const Result<uint64_t> data_bytes = CopyVolumeToImage(client, *layout, **image);
+  const Result<uint64_t> data_bytes = is_snapshot
+                                          ? CopySnapshotToImage(client, *layout, *snapshot, **image)
+                                          : CopyVolumeToImage(client, *layout, **image);
   if (!data_bytes) return std::unexpected(data_bytes.error());
   if (arguments.prints_json) {
     PrintJson(ToJson(*layout));
@@ -199,6 +213,9 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
     return MakeError(ErrorCode::kInvalidArgument, "--json and the image '{}' cannot share stdout",
                      arguments->path);
   });
+  AddNameOption(export_command, "--snapshot", arguments->snapshot_name, "snapshot",
+                "Export this snapshot. The volume may be attached")
+      ->type_name("NAME");
   export_command.add_flag("--overwrite", arguments->may_overwrite,
                           "Replace an existing file, or write to a block device");
 }

@@ -61,7 +61,7 @@ Task<Result<SnapshotOperator::Snapshot*>> SnapshotOperator::Create(CheckedVolume
   const uint64_t recovery_count = simulation.GetEventCount("controller.forced_recovery");
   const LogicalTime begin_time = volume.history.AdvanceTime();
   const Result<SnapshotRecord> record =
-      co_await CreateSnapshot(cluster_.GetAdminAccess(), volume.name, name, 1s);
+      co_await CreateSnapshot(cluster_.GetAdminAccess(), volume.name, name);
   spdlog::info("{} of {}: {}", name, volume.name,
                record ? fmt::format("id {:016x}", record->id) : record.error().message);
   if (!record) co_return std::unexpected(record.error());

@@ -160,7 +160,7 @@ TEST_P(SnapshotTest, NameInUseAndUnknownNameAreRefused) {
   SnapshotScenario scenario(GetParam());
   const auto create = [&scenario](const char* name) {
     return scenario.GetSimulation().RunTask(
-        CreateSnapshot(scenario.GetAdminAccess(), scenario.GetVolume().name, name, 1s));
+        CreateSnapshot(scenario.GetAdminAccess(), scenario.GetVolume().name, name));
   };
   const auto remove = [&scenario](const char* name) {
     return scenario.GetSimulation().RunTask(

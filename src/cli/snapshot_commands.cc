@@ -1,0 +1,104 @@
+#include <fmt/chrono.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_command.h"
+#include "cli/commands.h"
+#include "cli/confirmation.h"
+#include "cli/text_table.h"
+
+namespace walbd {
+namespace {
+
+struct SnapshotArguments {
+  std::string volume_name;
+  std::string name;
+  bool is_confirmed = false;
+  bool prints_json = false;
+};
+
+Json FormatSnapshotJson(const std::string& volume_name, const SnapshotRecord& snapshot) {
+  return {{"volume", volume_name},
+          {"name", snapshot.name},
+          {"id", fmt::format("{:016x}", snapshot.id)},
+          {"size_bytes", snapshot.size_bytes},
+          {"unix_time_s", snapshot.unix_time_s}};
+}
+
+Status RunCreateSnapshot(ClusterClient& client, const SnapshotArguments& arguments) {
+  const Result<SnapshotRecord> snapshot =
+      client.Execute(CreateSnapshotOperation{arguments.volume_name, arguments.name});
+  if (!snapshot) return std::unexpected(snapshot.error());
+  if (arguments.prints_json) {
+    PrintJson(FormatSnapshotJson(arguments.volume_name, *snapshot));
+  } else {
+    fmt::print("Created snapshot {} of volume {}\n", arguments.name, arguments.volume_name);
+  }
+  return {};
+}
+
+Status RunDeleteSnapshot(ClusterClient& client, const SnapshotArguments& arguments) {
+  const std::string subject =
+      fmt::format("snapshot {} of volume {}", arguments.name, arguments.volume_name);
+  Status status = Confirm(arguments.is_confirmed, "delete " + subject);
+  if (status)
+    status = client.Execute(DeleteSnapshotOperation{arguments.volume_name, arguments.name});
+  if (!status) return status;
+  if (arguments.prints_json) {
+    PrintJson({{"volume", arguments.volume_name}, {"name", arguments.name}});
+  } else {
+    fmt::print("Deleted {}\n", subject);
+  }
+  return {};
+}
+
+Status RunListSnapshots(ClusterClient& client, const SnapshotArguments& arguments) {
+  const Result<std::vector<SnapshotStatus>> snapshots =
+      client.Run(ListSnapshots, arguments.volume_name);
+  if (!snapshots) return std::unexpected(snapshots.error());
+  Json elements = Json::array();
+  std::vector<TableRow> rows{{"NAME", "CREATED (UTC)", "SIZE", "ALLOCATED", "COPIES"}};
+  for (const SnapshotStatus& snapshot : *snapshots) {
+    const SnapshotRecord& record = snapshot.record;
+    Json element = FormatSnapshotJson(arguments.volume_name, record);
+    element["creating"] = snapshot.is_creating;
+    element["copy_count"] = snapshot.copy_count;
+    element["allocated_bytes"] = snapshot.allocated_bytes;
+    elements.push_back(std::move(element));
+    std::string time = "unknown";
+    if (record.unix_time_s != 0)
+      time = fmt::format("{:%F %T}", fmt::gmtime(static_cast<time_t>(record.unix_time_s)));
+    rows.push_back({record.name, snapshot.is_creating ? "not yet" : time,
+                    FormatSize(record.size_bytes), FormatSize(snapshot.allocated_bytes),
+                    std::to_string(snapshot.copy_count)});
+  }
+  arguments.prints_json ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
+  return {};
+}
+
+}  // namespace
+
+void AddSnapshotCommands(CommandLine& command_line) {
+  auto arguments = std::make_shared<SnapshotArguments>();
+  CLI::App& parent =
+      *command_line.GetRoot().add_subcommand("snapshot", "Keep a volume's content at one instant");
+  command_line.AddConfigOption(parent);
+  CLI::App& create =
+      *parent.add_subcommand("create", "Take a snapshot, even of an attached volume");
+  CLI::App& remove = *parent.add_subcommand("delete", "Delete a snapshot");
+  CLI::App& list = *parent.add_subcommand("list", "List a volume's snapshots");
+  SetClusterAction(command_line, create, arguments, RunCreateSnapshot);
+  SetClusterAction(command_line, remove, arguments, RunDeleteSnapshot);
+  SetClusterAction(command_line, list, arguments, RunListSnapshots);
+  for (CLI::App* command : {&create, &remove, &list}) {
+    AddNameOption(*command, "VOLUME", arguments->volume_name, "volume", "Volume name")->required();
+    if (command != &list)
+      AddNameOption(*command, "NAME", arguments->name, "snapshot", "Snapshot name")->required();
+    AddJsonFlag(*command, arguments->prints_json);
+  }
+  remove.add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
+}
+
+}  // namespace walbd
