@@ -27,6 +27,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [The node's cost for each write](node-write-path.md)
 - [Erasing foreign signatures](foreign-signatures.md)
 - [Rebuilding a store that cannot be opened](damaged-store-rebuild.md)
+- [Snapshots by copy-on-write in the flusher](snapshots.md)
 
 ## Replication and repair
 

@@ -4,6 +4,7 @@
 # lists the directed scenarios that fail.
 #   check_mutations.sh [PATCH...]   default: tests/mutations/*.patch
 # $WALBD_SEEDS is the range of seeds to run. $WALBD_CORES limits the number of cores used.
+# $WALBD_SIM_MODE is an option of the simulator, such as --snapshots.
 set -euo pipefail
 root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 source "$root/scripts/common.sh"
@@ -22,7 +23,7 @@ build_simulator() {
   build_preset release --target walbd_sim sim_scenario_test >build.log 2>&1 || { cat build.log >&2 && exit 2; }
 }
 
-run_simulator() { build/walbd_sim --seeds "$seeds" --jobs "$(get_job_count 1 512)" >run.log 2>&1; }
+run_simulator() { build/walbd_sim ${WALBD_SIM_MODE:+"$WALBD_SIM_MODE"} --seeds "$seeds" --jobs "$(get_job_count 1 512)" >run.log 2>&1; }
 
 list_failing_scenarios() {
   { build/sim_scenario_test --gtest_filter='*/0' --gtest_brief=1 || true; } 2>&1 |
@@ -48,7 +49,7 @@ for patch_file in "${patches[@]}"; do
   build_simulator
   run_simulator || true
   name=$(basename "$patch_file" .patch)
-  if grep -E 'FAILED: [^:]*: (wrong hole: )?P[1-7]|FAILED: P[1-7]' run.log >violations.log; then
+  if grep -E 'FAILED: [^:]*(:1)?: (wrong hole: )?P[1-79]|FAILED: P[1-79]' run.log >violations.log; then
     echo "$name: caught by $(wc -l <violations.log) of seeds $seeds"
     sort --key=2n violations.log | sed --quiet '1s/^\(.\{0,150\}\).*/  \1/p'
   else
