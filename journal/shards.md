@@ -101,6 +101,23 @@ bursts, which one thread handles in one wakeup. Each shard also has 2.5 timer wa
 have three replicas on each store, would hold about 99,000 connections in place of 38,400 (computed). Moving a replica that has no data to the shard of
 its gateway's connection, at the first attach, would remove those.
 
+### Fewer, busier threads
+
+A thread that has few events sleeps once a write. On an idle machine a write then cost 46 µs at 14,000 events/s a shard and 65 µs at 4,000, against 20 µs
+on a busy shard. `hosts-p99` at 90,000 writes/s, with 24 shard threads on the machine, took 22 cores and had a p99 of 3.8 to 7 ms (single runs).
+
+`share_threads` gives the shards' loops to the gateway's `LoopScheduler`, which packs them onto threads up to 70% utilization. No replica moves for that.
+The idle measurement above, repeated later:
+
+| | Wakeups/s | CPU, ms/s |
+|---|--:|--:|
+| One shard | 45/49 | 3.7/4.6 |
+| Eight shards, fixed threads | 112/111 | 4.5/4.5 |
+| Eight shards, shared threads | 46/54 | 4.1/4.4 |
+
+The CPU times show that the twofold difference above was largely the machine's load. The switch is off, because a packed thread queues requests and its
+p99 was not measured. The next step is `hosts-p99`, `hosts-25k` and `node-p99` with both settings. If it wins, `LoopRunner` and the switch can go.
+
 ## Left
 
 - A store that has not been split runs on one thread, without the relays. That is every store during a rolling upgrade, and one with a journal below 128 MiB.

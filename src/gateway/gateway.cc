@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "gateway/export_router.h"
-#include "gateway/loop_scheduler.h"
 #include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
 #include "gateway/relay_protocol.h"
@@ -22,6 +21,7 @@
 #include "gateway/vm_registry.h"
 #include "gateway/witness_file.h"
 #include "io/address.h"
+#include "io/loop_scheduler.h"
 #include "io/system_error.h"
 #include "io/thread.h"
 #include "metadata/access_policy.h"

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/loop_runner.h"
+#include "io/loop_scheduler.h"
 #include "io/uring_loop.h"
 #include "metadata/etcd_client.h"
 #include "node/node_coordinator.h"
@@ -22,11 +23,12 @@ class Node {
  public:
   struct HostedStore {
     std::string address;                            // The advertised one.
-    std::vector<std::unique_ptr<UringLoop>> loops;  // Of the shards, each with a thread.
-    // While `threads` exist, these two are used only on the first loop.
+    std::vector<std::unique_ptr<UringLoop>> loops;  // Of the shards.
+    // While threads run the loops, these two are used only on the first loop.
     std::unique_ptr<KeyValueStore> metadata;
     std::unique_ptr<StoreHost> host;
     std::vector<std::unique_ptr<LoopRunner>> threads;
+    std::unique_ptr<LoopScheduler> scheduler;  // Replaces `threads`. See NodeOptions.
     std::list<ThreadWatchdog> watchdogs;
   };
 
@@ -46,6 +48,7 @@ class Node {
   // Divides the cores among the stores. A thread without a shard sleeps.
   size_t CountThreadsPerStore() const;
   Status StartStore(size_t index);
+  Status StartThreads(size_t index);
   Task<> StopLoopWhenSuperseded();
 
   UringLoop& loop_;

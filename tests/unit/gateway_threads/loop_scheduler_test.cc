@@ -1,4 +1,4 @@
-#include "gateway/loop_scheduler.h"
+#include "io/loop_scheduler.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
@@ -12,9 +12,9 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/loop_assignment.h"
 #include "io/clock.h"
 #include "io/file_descriptor.h"
+#include "io/loop_assignment.h"
 #include "io/thread.h"
 
 namespace walbd {

@@ -1,4 +1,4 @@
-#include "gateway/loop_group.h"
+#include "io/loop_group.h"
 
 #include <sched.h>
 

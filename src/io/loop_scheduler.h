@@ -20,7 +20,7 @@ namespace walbd {
 
 class LoopGroup;
 
-// Runs a gateway's event loops on as few threads as their load needs
+// Runs event loops on as few threads as their load needs
 // (journal/gateway-write-path.md). The loops are assigned anew, by AssignLoopsToThreads, when a
 // thread is overloaded or fewer threads would suffice. A loop moves only between iterations, so its
 // objects need no locks, but they must not keep thread-local state.

@@ -1,4 +1,4 @@
-#include "gateway/loop_assignment.h"
+#include "io/loop_assignment.h"
 
 #include <algorithm>
 #include <functional>

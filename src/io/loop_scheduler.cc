@@ -1,12 +1,12 @@
-#include "gateway/loop_scheduler.h"
+#include "io/loop_scheduler.h"
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <utility>
 
-#include "gateway/loop_assignment.h"
-#include "gateway/loop_group.h"
+#include "io/loop_assignment.h"
+#include "io/loop_group.h"
 #include "io/thread.h"
 
 namespace walbd {
@@ -169,8 +169,7 @@ void LoopScheduler::ReassignLoops(bool is_overloaded) {
                                                    std::ranges::max(thread_utilizations) <
                                                        kMaxThreadUtilization * previous_peak);
   if (!relieves_overload && thread_count >= used_thread_count_) return;
-  loops_.front().loop->CountEvent(relieves_overload ? "gateway.loops_spread"
-                                                    : "gateway.loops_packed");
+  loops_.front().loop->CountEvent(relieves_overload ? "io.loops_spread" : "io.loops_packed");
   used_thread_count_ = thread_count;
   next_assignment_time_ = now + kLoadSamplingPeriod;
   for (size_t index = 0; index < loops_.size(); ++index) {
