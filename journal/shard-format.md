@@ -80,10 +80,12 @@ The first version rewrote every home page, so the last row was like the second. 
 was 0.32 to 0.51 s and 0.8 to 2.1 s in runs that alternated with these, and up to 3.1 s on ext4 when the machine was busier. The other rows are from before that change. A replica of 1 TiB under
 random writes would be offline for 5 to 16 s (extrapolated). Evicting while the replica still serves would help little, because the replicas that move are busy ones, which write to every extent again meanwhile.
 
+The source's deletion was first reported through the queue that discards extents, where it could wait for minutes behind a large deletion. It is now reported with its checkpoint.
+
 A move waits on a full file system, and so does an opening that has to finish one.
 
 ## Tests
 
-`CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every write, sync and discard of a split, from each format version, and of a move. `StoreConversionTest` splits
+`CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every write, sync and discard of a split, from each format version, and of a move. `LargeSplitTest` samples those of a simulated 20 TiB device. `StoreConversionTest` splits
 a store that release 0.3 wrote. `ShardStressTest` runs four threads under ThreadSanitizer. Disabling the marking of foreign extents, the shared flush results, the checkpoints' progress and the recorded verdict together
 failed the test of each.
