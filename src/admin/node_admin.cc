@@ -25,6 +25,16 @@ bool Contains(const NodeNames& node_names, const std::string& node_name) {
   return std::ranges::find(node_names, node_name) != node_names.end();
 }
 
+// The stores that a drain empties.
+struct DrainScope {
+  NodeNames node_names;
+  std::optional<uint64_t> store_id;  // Only this store of those nodes.
+
+  bool Includes(const std::string& node_name, uint64_t other_store_id) const {
+    return Contains(node_names, node_name) && store_id.value_or(other_store_id) == other_store_id;
+  }
+};
+
 // Returns all nodes. Fails unless they include `node_names`.
 Task<Result<Nodes>> ListNodesIncluding(ClusterAccess cluster, NodeNames node_names) {
   for (const std::string& name : node_names) {
@@ -112,16 +122,18 @@ Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
   return {};
 }
 
-// Checks the drain of `node_names` together with the drains in progress.
-Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
+// Checks the drain of `scope` together with the drains in progress.
+Task<Status> CheckDrain(ClusterAccess cluster, DrainScope scope) {
   Catalog catalog(cluster.metadata);
   const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
   if (!records) co_return std::unexpected(records.error());
-  Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  Result<Nodes> nodes = co_await ListNodesIncluding(cluster, scope.node_names);
   if (!nodes) co_return std::unexpected(nodes.error());
   for (auto& [record, is_live] : *nodes) {
-    record.mode.is_draining |= Contains(node_names, record.name);
     IdentifyUnopenedStores(record, *records);
+    for (StoreRecord& store : record.stores) {
+      store.mode.is_draining |= scope.Includes(record.name, store.store.store_id);
+    }
   }
   const Topology topology(*nodes);
   SurveyRequests requests = RequestAllReplicas(topology);
@@ -202,7 +214,7 @@ std::string DescribeEndangeredLearner(const VolumeStatus& volume, const NodeName
 }
 
 // Counts the members on `node_names` of the volumes that are being created.
-Task<Result<size_t>> CountCreatedReplicas(ClusterAccess cluster, NodeNames node_names) {
+Task<Result<size_t>> CountCreatedReplicas(ClusterAccess cluster, DrainScope scope) {
   Catalog catalog(cluster.metadata);
   const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
   if (!records) co_return std::unexpected(records.error());
@@ -213,20 +225,123 @@ Task<Result<size_t>> CountCreatedReplicas(ClusterAccess cluster, NodeNames node_
     if (record.state != VolumeState::kCreating) continue;
     for (const Member& member : record.layout.members) {
       const StoreLocation* location = topology->FindStore(member.store.store_id);
-      if (location != nullptr && Contains(node_names, location->node_name)) ++replica_count;
+      if (location != nullptr && scope.Includes(location->node_name, member.store.store_id))
+        ++replica_count;
     }
   }
   co_return replica_count;
 }
 
 // Includes former members, which the controller deletes once their volume is healthy.
-size_t CountStoredReplicas(const ClusterStatus& status, const NodeNames& node_names) {
+size_t CountStoredReplicas(const ClusterStatus& status, const DrainScope& scope) {
   size_t replica_count = 0;
   for (const NodeStatus& node : status.nodes) {
-    if (!Contains(node_names, node.name)) continue;
-    for (const StoreStatus& store : node.stores) replica_count += store.replica_count;
+    for (const StoreStatus& store : node.stores) {
+      if (scope.Includes(node.name, store.record.store.store_id))
+        replica_count += store.replica_count;
+    }
   }
   return replica_count;
+}
+
+Task<Result<DrainProgress>> ComputeDrainProgress(ClusterAccess cluster, DrainScope scope) {
+  const NodeNames& node_names = scope.node_names;
+  // First, because the status has a volume only once its creation has ended.
+  const Result<size_t> created_count = co_await CountCreatedReplicas(cluster, scope);
+  if (!created_count) co_return std::unexpected(created_count.error());
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  for (const NodeStatus& node : status->nodes) {
+    const auto is_drained_store = [&](const StoreStatus& store) {
+      return store.record.store.store_id == scope.store_id && store.record.mode.is_draining;
+    };
+    if (node.mode.is_draining || !Contains(node_names, node.name) ||
+        std::ranges::any_of(node.stores, is_drained_store)) {
+      continue;
+    }
+    co_return MakeError(ErrorCode::kConflict, "{}node {} is not draining",
+                        scope.store_id ? "that store of " : "", node.name);
+  }
+  const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  const auto is_drained = [&](const MemberStatus& member) {
+    return scope.Includes(member.node_name, member.member.store.store_id);
+  };
+  DrainProgress progress;
+  for (const VolumeStatus& volume : status->volumes) {
+    const size_t replica_count = std::ranges::count_if(volume.members, is_drained);
+    if (replica_count == 0) continue;
+    progress.remaining_replica_count += replica_count;
+    if (volume.members.size() > kReplicaCount) {
+      ++progress.moving_replica_count;
+      progress.remaining_copy_bytes += volume.resync_remaining_blocks * kBlockSize;
+      continue;
+    }
+    for (const MemberStatus& member : volume.members) {
+      const std::string reason = DescribeUnreliableMember(member, maintained_names);
+      if (reason.empty() || (is_drained(member) && !Contains(maintained_names, member.node_name))) {
+        continue;
+      }
+      progress.blocker = fmt::format("volume {}: {}", volume.record.layout.name, reason);
+    }
+  }
+  // These two are known by node. For one store, they count among its stored replicas.
+  const NodeNames whole_node_names = scope.store_id ? NodeNames() : node_names;
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, whole_node_names);
+  if (!unrecorded_names.empty()) {
+    progress.remaining_replica_count += unrecorded_names.size();
+    progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
+  }
+  for (const KeptReplica& replica : status->kept_replicas) {
+    if (!Contains(whole_node_names, replica.node_name)) continue;
+    ++progress.remaining_replica_count;
+    progress.blocker =
+        fmt::format("volume {}: a forced recovery has kept a replica on {}; see `walbd status`",
+                    replica.volume_name, replica.node_name);
+  }
+  progress.remaining_replica_count += *created_count;
+  const size_t stored_count = CountStoredReplicas(*status, scope);
+  const auto unhealthy = std::ranges::find_if(
+      status->volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
+  if (progress.remaining_replica_count == 0 && stored_count > 0 &&
+      unhealthy != status->volumes.end()) {
+    progress.blocker =
+        fmt::format("a replaced replica is kept until its volume is healthy; volume {}: {}",
+                    unhealthy->record.layout.name, unhealthy->problem);
+  }
+  progress.remaining_replica_count = std::max(progress.remaining_replica_count, stored_count);
+  if (progress.remaining_replica_count == 0) co_return progress;
+  if (!status->controller_name) {
+    progress.blocker = "no controller is running";
+  } else if (progress.blocker.empty() && progress.moving_replica_count == 0) {
+    const Status is_possible = co_await CheckDrain(cluster, scope);
+    if (!is_possible) progress.blocker = is_possible.error().message;
+  }
+  co_return progress;
+}
+
+Task<Result<StoreRecord>> FindStoreOfNode(ClusterAccess cluster, std::string node_name,
+                                          std::string store_name) {
+  Catalog catalog(cluster.metadata);
+  const Status is_supported =
+      co_await catalog.RequireFormatVersion(kFeatureFormatVersion, "a drain of one store");
+  if (!is_supported) co_return std::unexpected(is_supported.error());
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  for (const auto& [store_id, location] : topology->GetStores()) {
+    if (location.node_name == node_name && store_name != node_name && location.HasName(store_name))
+      co_return location.record;
+  }
+  co_return MakeError(ErrorCode::kNotFound, "node {} has no store with the address or id {}",
+                      node_name, store_name);
+}
+
+Task<Status> SetStoreDrainingKey(ClusterAccess cluster, uint64_t store_id,
+                                 std::optional<std::string> value) {
+  Transaction transaction;
+  transaction.mutations.push_back({GetStoreDrainingKey(store_id), std::move(value)});
+  const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
+  co_return revision ? Status() : std::unexpected(revision.error());
 }
 
 }  // namespace
@@ -253,7 +368,8 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
   }
   if (node_names.empty()) co_return Status{};
   if (!is_forced) {
-    const Status is_possible = co_await CheckDrain(cluster, node_names);
+    const DrainScope scope{node_names};
+    const Status is_possible = co_await CheckDrain(cluster, scope);
     if (!is_possible) {
       co_return MakeError(is_possible.error().code, "cannot drain {} without --force: {}",
                           absl::StrJoin(node_names, ", "), is_possible.error().message);
@@ -268,70 +384,40 @@ Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
   return SetModeKeys(cluster, std::move(node_names), GetDrainingKey, std::nullopt);
 }
 
+Task<Status> StartStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name,
+                             bool is_forced) {
+  const Result<StoreRecord> store = co_await FindStoreOfNode(cluster, node_name, store_name);
+  if (!store) co_return std::unexpected(store.error());
+  if (store->mode.is_draining && !is_forced) co_return Status{};
+  if (!is_forced) {
+    const DrainScope scope{NodeNames(1, node_name), store->store.store_id};
+    const Status is_possible = co_await CheckDrain(cluster, scope);
+    if (!is_possible) {
+      co_return MakeError(is_possible.error().code, "cannot drain store {} without --force: {}",
+                          store_name, is_possible.error().message);
+    }
+  }
+  std::optional<std::string> value(is_forced ? "" : kUnforcedDrainValue);
+  co_return co_await SetStoreDrainingKey(cluster, store->store.store_id, std::move(value));
+}
+
+Task<Status> CancelStoreDrain(ClusterAccess cluster, std::string node_name,
+                              std::string store_name) {
+  const Result<StoreRecord> store = co_await FindStoreOfNode(cluster, node_name, store_name);
+  if (!store) co_return std::unexpected(store.error());
+  co_return co_await SetStoreDrainingKey(cluster, store->store.store_id, std::nullopt);
+}
+
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names) {
-  // First, because the status has a volume only once its creation has ended.
-  const Result<size_t> created_count = co_await CountCreatedReplicas(cluster, node_names);
-  if (!created_count) co_return std::unexpected(created_count.error());
-  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
-  if (!status) co_return std::unexpected(status.error());
-  for (const NodeStatus& node : status->nodes) {
-    if (node.mode.is_draining || !Contains(node_names, node.name)) continue;
-    co_return MakeError(ErrorCode::kConflict, "node {} is not draining", node.name);
-  }
-  const NodeNames maintained_names = ListNodesInMaintenance(*status);
-  const auto is_drained = [&](const MemberStatus& member) {
-    return Contains(node_names, member.node_name);
-  };
-  DrainProgress progress;
-  for (const VolumeStatus& volume : status->volumes) {
-    const size_t replica_count = std::ranges::count_if(volume.members, is_drained);
-    if (replica_count == 0) continue;
-    progress.remaining_replica_count += replica_count;
-    if (volume.members.size() > kReplicaCount) {
-      ++progress.moving_replica_count;
-      progress.remaining_copy_bytes += volume.resync_remaining_blocks * kBlockSize;
-      continue;
-    }
-    for (const MemberStatus& member : volume.members) {
-      const std::string reason = DescribeUnreliableMember(member, maintained_names);
-      if (reason.empty() || (is_drained(member) && !Contains(maintained_names, member.node_name))) {
-        continue;
-      }
-      progress.blocker = fmt::format("volume {}: {}", volume.record.layout.name, reason);
-    }
-  }
-  const std::vector<std::string> unrecorded_names =
-      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
-  if (!unrecorded_names.empty()) {
-    progress.remaining_replica_count += unrecorded_names.size();
-    progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
-  }
-  for (const KeptReplica& replica : status->kept_replicas) {
-    if (!Contains(node_names, replica.node_name)) continue;
-    ++progress.remaining_replica_count;
-    progress.blocker =
-        fmt::format("volume {}: a forced recovery has kept a replica on {}; see `walbd status`",
-                    replica.volume_name, replica.node_name);
-  }
-  progress.remaining_replica_count += *created_count;
-  const size_t stored_count = CountStoredReplicas(*status, node_names);
-  const auto unhealthy = std::ranges::find_if(
-      status->volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
-  if (progress.remaining_replica_count == 0 && stored_count > 0 &&
-      unhealthy != status->volumes.end()) {
-    progress.blocker =
-        fmt::format("a replaced replica is kept until its volume is healthy; volume {}: {}",
-                    unhealthy->record.layout.name, unhealthy->problem);
-  }
-  progress.remaining_replica_count = std::max(progress.remaining_replica_count, stored_count);
-  if (progress.remaining_replica_count == 0) co_return progress;
-  if (!status->controller_name) {
-    progress.blocker = "no controller is running";
-  } else if (progress.blocker.empty() && progress.moving_replica_count == 0) {
-    const Status is_possible = co_await CheckDrain(cluster, node_names);
-    if (!is_possible) progress.blocker = is_possible.error().message;
-  }
-  co_return progress;
+  return ComputeDrainProgress(cluster, {std::move(node_names)});
+}
+
+Task<Result<DrainProgress>> GetStoreDrainProgress(ClusterAccess cluster, std::string node_name,
+                                                  std::string store_name) {
+  const Result<StoreRecord> store = co_await FindStoreOfNode(cluster, node_name, store_name);
+  if (!store) co_return std::unexpected(store.error());
+  const DrainScope scope{NodeNames(1, node_name), store->store.store_id};
+  co_return co_await ComputeDrainProgress(cluster, scope);
 }
 
 Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names) {

@@ -24,6 +24,13 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
 // Moves that are still copying are abandoned. Replicas return only through rebalancing.
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names);
 
+// These concern one store of a node, by its address or its id, and need kFeatureFormatVersion. Its
+// replicas may move to the node's other stores. The drain belongs to the store's id, so it does not
+// apply to a disk that replaces the store.
+Task<Status> StartStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name,
+                             bool is_forced);
+Task<Status> CancelStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name);
+
 struct DrainProgress {
   size_t remaining_replica_count = 0;  // That the nodes hold, or layouts list on them.
   size_t moving_replica_count = 0;     // Those of them whose volume has a fourth member.
@@ -33,6 +40,8 @@ struct DrainProgress {
 
 // Fails with kConflict if one of the nodes is not draining.
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names);
+Task<Result<DrainProgress>> GetStoreDrainProgress(ClusterAccess cluster, std::string node_name,
+                                                  std::string store_name);
 
 // Deletes the records of nodes. Fails with kConflict while a layout, in etcd or on a store, lists
 // one of their stores, or while one of them runs. A node that is started again joins as a new one.

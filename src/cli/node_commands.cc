@@ -15,6 +15,7 @@ constexpr size_t kMaxListedBlockers = 10;
 struct NodeArguments {
   NodeNames node_names;
   std::string rack;
+  std::string store_name;  // Of `drain` and `undrain`.
   bool is_forced = false;
   bool waits = false;
   uint32_t timeout_seconds = 0;  // 0 waits without a limit.
@@ -75,14 +76,32 @@ std::string DescribeDrain(const DrainProgress& progress) {
   return text;
 }
 
+Status CheckStoreSelection(const NodeArguments& arguments, const NodeNames& names) {
+  if (arguments.store_name.empty() || names.size() == 1) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "--store needs one node, not {}", names.size());
+}
+
+std::string DescribeSelection(const NodeArguments& arguments, const NodeNames& names) {
+  if (arguments.store_name.empty()) return JoinNames(names);
+  return fmt::format("store {} of {}", arguments.store_name, names.front());
+}
+
 Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  if (Status started = client.Execute(StartDrainOperation{names, arguments.is_forced}); !started)
-    return started;
+  if (Status valid = CheckStoreSelection(arguments, names); !valid) return valid;
+  const std::string& store_name = arguments.store_name;
+  Status started = store_name.empty() ? client.Run(StartDrain, names, arguments.is_forced)
+                                      : client.Run(StartStoreDrain, names.front(), store_name,
+                                                   arguments.is_forced);
+  if (!started) return started;
+  const auto get_progress = [&](ClusterAccess cluster, const NodeNames& node_names) {
+    return store_name.empty() ? GetDrainProgress(cluster, node_names)
+                              : GetStoreDrainProgress(cluster, node_names.front(), store_name);
+  };
   const auto is_drained = [](const DrainProgress& progress) {
     return progress.remaining_replica_count == 0;
   };
   const Result<DrainProgress> progress =
-      Poll(client, arguments, names, GetDrainProgress, is_drained, DescribeDrain);
+      Poll(client, arguments, names, get_progress, is_drained, DescribeDrain);
   if (!progress) return std::unexpected(progress.error());
   if (arguments.prints_json) {
     PrintJson({{"nodes", names},
@@ -92,8 +111,8 @@ Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const Nod
                {"remaining_copy_bytes", progress->remaining_copy_bytes},
                {"blocker", progress->blocker}});
   } else {
-    fmt::print("{} {}: {}\n", is_drained(*progress) ? "Drained" : "Draining", JoinNames(names),
-               DescribeDrain(*progress));
+    fmt::print("{} {}: {}\n", is_drained(*progress) ? "Drained" : "Draining",
+               DescribeSelection(arguments, names), DescribeDrain(*progress));
   }
   if (!arguments.waits || is_drained(*progress)) return {};
   return MakeError(ErrorCode::kTimeout, "the drain has not finished after {} s, and continues",
@@ -107,14 +126,17 @@ Status PrintChange(const Status& status, const NodeArguments& arguments, const N
   if (arguments.prints_json) {
     PrintJson({{"nodes", names}});
   } else {
-    fmt::print("{}: {}\n", description, JoinNames(names));
+    fmt::print("{}: {}\n", description, DescribeSelection(arguments, names));
   }
   return {};
 }
 
 Status RunUndrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  return PrintChange(client.Execute(CancelDrainOperation{names}), arguments, names,
-                     "No longer draining");
+  if (Status valid = CheckStoreSelection(arguments, names); !valid) return valid;
+  const Status status = arguments.store_name.empty()
+                            ? client.Run(CancelDrain, names)
+                            : client.Run(CancelStoreDrain, names.front(), arguments.store_name);
+  return PrintChange(status, arguments, names, "No longer draining");
 }
 
 Status RunRemove(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
@@ -240,7 +262,13 @@ void AddNodeCommands(CommandLine& command_line) {
   drain.add_flag("--force", arguments->is_forced,
                  "Start although space is short, or replicas will share a rack");
   AddWaitOptions(drain, *arguments, "Wait until no replica is left");
-  AddNodeCommand<RunUndrain>(command_line, node, arguments, "undrain", "End or undo a drain");
+  CLI::App& undrain =
+      AddNodeCommand<RunUndrain>(command_line, node, arguments, "undrain", "End or undo a drain");
+  for (CLI::App* command : {&drain, &undrain}) {
+    command->add_option("--store", arguments->store_name, "Only this store, by its address or id")
+        ->check(CLI::Validator(
+            [](const std::string& name) { return name.empty() ? "it is empty" : ""; }, ""));
+  }
   AddNodeCommand<RunRemove>(command_line, node, arguments, "remove",
                             "Forget stopped nodes that hold no replica");
   AddAdoptCommand(command_line, node);

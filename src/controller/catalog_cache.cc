@@ -55,7 +55,7 @@ const Topology& CatalogCache::GetTopology() {
     nodes.reserve(nodes_.size());
     for (const auto& [name, node] : nodes_) {
       nodes.push_back({node, live_node_names_.contains(name)});
-      nodes.back().record.mode = node_modes_.GetMode(name);
+      node_modes_.ApplyModes(nodes.back().record);
     }
     topology_.emplace(nodes);
   }

@@ -8,6 +8,10 @@ namespace {
 
 // Bounds the search in a cluster that racks or volume sizes keep uneven.
 constexpr size_t kMaxTriedVolumesPerStore = 16;
+// An overcommitted store gives up data above this allocated fraction, to a store that then stays
+// kMinReliefGain below it. That margin keeps growing volumes from moving back and forth.
+constexpr double kReliefFraction = 0.6;
+constexpr double kMinReliefGain = 0.1;
 
 using Locations = std::array<const StoreLocation*, kReplicaCount>;
 
@@ -50,16 +54,21 @@ PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t rep
   return request;
 }
 
-MovePlanner::MovePlanner(const Topology& topology, const Placer& placer) : topology_(topology) {
+MovePlanner::MovePlanner(const Topology& topology, const Placer& placer)
+    : topology_(topology), placer_(placer) {
   std::set<size_t> node_indexes;
   std::set<size_t> rack_indexes;
   for (const auto& [store_id, location] : topology.GetStores()) {
     const std::optional<uint64_t> free_bytes = placer.GetFreeBytes(store_id);
-    if (!free_bytes || location.node_mode != NodeMode() || location.record.reservable_bytes == 0 ||
-        placer.IsOnSlowNode(store_id) || placer.IsOutOfSpace(store_id)) {
+    if (!free_bytes || location.node_mode != NodeMode() || location.record.reservable_bytes == 0) {
       continue;
     }
-    stores_.push_back({.location = &location, .free_bytes = *free_bytes});
+    stores_.push_back(
+        {.location = &location,
+         .free_bytes = *free_bytes,
+         .capacity_bytes = placer.GetCapacityBytes(store_id),
+         .is_eligible = !placer.IsOnSlowNode(store_id) && !placer.IsOutOfSpace(store_id)});
+    if (!stores_.back().is_eligible) continue;
     node_indexes.insert(location.node_index);
     rack_indexes.insert(location.rack_index);
   }
@@ -75,14 +84,16 @@ MovePlanner::Store* MovePlanner::FindStore(uint64_t store_id) {
 
 void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   const std::vector<Member>& members = record.layout.members;
+  const uint64_t data_bytes = placer_.GetDataBytes(record.layout.volume_id);
   for (const Member& member : members) {
     Store* store = FindStore(member.store.store_id);
     if (store == nullptr || (record.move && record.move->replica_id == member.replica_id)) continue;
     store->reserved_bytes += record.layout.size_bytes;
+    store->allocated_bytes += data_bytes;
   }
   if (!is_movable) return;
   WALBD_CHECK(members.size() == kReplicaCount);
-  MovableVolume volume{.record = &record};
+  MovableVolume volume{.record = &record, .data_bytes = data_bytes};
   std::optional<size_t> draining_index;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     volume.locations[index] = topology_.FindStore(members[index].store.store_id);
@@ -99,6 +110,77 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
     if (store != nullptr) store->volume_indexes.push_back(volumes_.size());
   }
   volumes_.push_back(volume);
+}
+
+bool MovePlanner::Store::MayFillUp(uint64_t added_size_bytes, uint64_t added_data_bytes) const {
+  return reserved_bytes + added_size_bytes > capacity_bytes &&
+         GetAllocatedFraction(added_data_bytes) > kReliefFraction;
+}
+
+bool MovePlanner::CanTakeReplica(const MovableVolume& volume, const Store& source,
+                                 const Store& target) {
+  const Locations& members = volume.locations;
+  const size_t index = std::ranges::find(members, source.location) - members.begin();
+  return volume.record->layout.size_bytes <= target.free_bytes &&
+         CountSharing(members, index, *target.location, &StoreLocation::node_index) == 0 &&
+         CountSharing(members, index, *target.location, &StoreLocation::rack_index) <=
+             CountSharedRacks(members, index);
+}
+
+PlannedMove MovePlanner::CommitBalancingMove(MovableVolume& volume, Store& source, Store& target) {
+  const size_t index =
+      std::ranges::find(volume.locations, source.location) - volume.locations.begin();
+  PlannedMove planned = MakeMove(*volume.record, index, MoveReason::kBalance);
+  planned.placement.required_store_id = target.location->record.store.store_id;
+  const uint64_t size_bytes = volume.record->layout.size_bytes;
+  source.reserved_bytes -= size_bytes;
+  source.allocated_bytes -= volume.data_bytes;
+  target.reserved_bytes += size_bytes;
+  target.allocated_bytes += volume.data_bytes;
+  target.free_bytes -= size_bytes;
+  volume.record = nullptr;
+  return planned;
+}
+
+std::vector<PlannedMove> MovePlanner::PlanSpaceRelief() {
+  std::vector<Store*> sources;
+  std::vector<Store*> targets;
+  for (Store& store : stores_) {
+    if (store.MayFillUp()) sources.push_back(&store);
+    if (store.is_eligible) targets.push_back(&store);
+  }
+  const auto get_fraction = [](const Store* store) { return store->GetAllocatedFraction(); };
+  std::vector<PlannedMove> moves;
+  if (!sources.empty()) std::ranges::stable_sort(targets, {}, get_fraction);
+  while (moves.size() < kMaxPlannedMoves && !sources.empty()) {
+    const auto source = std::ranges::max_element(sources, {}, get_fraction);
+    std::optional<PlannedMove> planned = PlanReliefMove(**source, targets);
+    if (!planned || !(*source)->MayFillUp()) sources.erase(source);
+    if (!planned) continue;
+    moves.push_back(std::move(*planned));
+    std::ranges::stable_sort(targets, {}, get_fraction);
+  }
+  return moves;
+}
+
+// The volume with the most data is tried first, because it needs the fewest moves.
+std::optional<PlannedMove> MovePlanner::PlanReliefMove(Store& source,
+                                                       std::span<Store* const> targets) {
+  std::ranges::stable_sort(source.volume_indexes, std::greater(),
+                           [this](size_t index) { return volumes_[index].data_bytes; });
+  const double max_fraction = source.GetAllocatedFraction() - kMinReliefGain;
+  for (const size_t index : source.volume_indexes) {
+    MovableVolume& volume = volumes_[index];
+    if (volume.record == nullptr || volume.data_bytes == 0) continue;
+    for (Store* target : targets) {
+      if (target->GetAllocatedFraction() >= max_fraction) break;
+      if (target->GetAllocatedFraction(volume.data_bytes) <= max_fraction &&
+          CanTakeReplica(volume, source, *target)) {
+        return CommitBalancingMove(volume, source, *target);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<PlannedMove> MovePlanner::PlanSeparation(const MovableVolume& volume) const {
@@ -135,6 +217,7 @@ std::vector<PlannedMove> MovePlanner::PlanRebalancing(EventLoop& loop, double to
   double total_reservable_bytes = 0;
   std::vector<Store*> stores;
   for (Store& store : stores_) {
+    if (!store.is_eligible) continue;
     total_reserved_bytes += static_cast<double>(store.reserved_bytes);
     total_reservable_bytes += static_cast<double>(store.location->record.reservable_bytes);
     stores.push_back(&store);
@@ -170,27 +253,15 @@ std::optional<PlannedMove> MovePlanner::PlanBalancingMove(EventLoop& loop, Store
   for (size_t count = 0; count < std::min(indexes.size(), kMaxTriedVolumesPerStore); ++count) {
     std::swap(indexes[count], indexes[count + (loop.GenerateRandom() % (indexes.size() - count))]);
     MovableVolume& volume = volumes_[indexes[count]];
-    const Locations& members = volume.locations;
-    const size_t index = std::ranges::find(members, source.location) - members.begin();
     const uint64_t size_bytes = volume.record->layout.size_bytes;
     const double source_fraction = source.GetFraction(source.reserved_bytes - size_bytes);
-    const size_t shared_rack_count = CountSharedRacks(members, index);
     for (Store* target : targets) {
       if (target->GetReservedFraction() >= source_fraction) break;
-      const StoreLocation& location = *target->location;
-      if (size_bytes > target->free_bytes ||
-          target->GetFraction(target->reserved_bytes + size_bytes) > source_fraction ||
-          CountSharing(members, index, location, &StoreLocation::node_index) > 0 ||
-          CountSharing(members, index, location, &StoreLocation::rack_index) > shared_rack_count) {
-        continue;
+      if (target->GetFraction(target->reserved_bytes + size_bytes) <= source_fraction &&
+          !target->MayFillUp(size_bytes, volume.data_bytes) &&
+          CanTakeReplica(volume, source, *target)) {
+        return CommitBalancingMove(volume, source, *target);
       }
-      PlannedMove planned = MakeMove(*volume.record, index, MoveReason::kBalance);
-      planned.placement.required_store_id = location.record.store.store_id;
-      source.reserved_bytes -= size_bytes;
-      target->reserved_bytes += size_bytes;
-      target->free_bytes -= size_bytes;
-      volume.record = nullptr;
-      return planned;
     }
   }
   return std::nullopt;

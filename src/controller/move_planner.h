@@ -4,9 +4,11 @@
 // to know about earlier moves is in the volume records.
 //
 // Every move reduces, in this order, the replicas on draining nodes, the replicas that share a node
-// or a rack, or the sum of reserved_bytes^2 / reservable_bytes over the stores, and a move of a
-// later kind never undoes an earlier kind. So the moves end.
+// or a rack, the allocation of a store that may fill up, or the sum of reserved_bytes^2 /
+// reservable_bytes over the stores, and a move of a later kind never undoes an earlier kind. So the
+// moves end.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -34,7 +36,7 @@ class MovePlanner {
  public:
   static constexpr size_t kMaxPlannedMoves = 1024;
 
-  // `topology` and the records outlive the planner and the moves that it returns.
+  // `topology`, `placer` and the records outlive the planner and the moves that it returns.
   MovePlanner(const Topology& topology, const Placer& placer);
 
   // To be called for every volume. `is_movable` says that it has three current replicas and no
@@ -43,6 +45,9 @@ class MovePlanner {
 
   // One move for each volume with a replica on a draining node.
   const std::vector<PlannedMove>& GetDrainMoves() const { return drain_moves_; }
+  // Returns moves that take data off overcommitted stores before they fill up. To be called at most
+  // once, before PlanRebalancing.
+  std::vector<PlannedMove> PlanSpaceRelief();
   // Returns moves that separate replicas, then moves that bring the stores' reserved fractions to
   // within `tolerance` of their mean, as a fraction of that mean. To be called once.
   std::vector<PlannedMove> PlanRebalancing(EventLoop& loop, double tolerance);
@@ -50,8 +55,11 @@ class MovePlanner {
  private:
   struct Store {
     const StoreLocation* location = nullptr;
-    uint64_t reserved_bytes = 0;  // By the records, once the moves in progress have finished.
+    uint64_t reserved_bytes = 0;   // By the records, once the moves in progress have finished.
+    uint64_t allocated_bytes = 0;  // Likewise.
     uint64_t free_bytes = 0;
+    uint64_t capacity_bytes = 0;
+    bool is_eligible = false;            // It may receive a move. Others only give up data.
     std::vector<size_t> volume_indexes;  // Into `volumes_`.
 
     double GetFraction(uint64_t size_bytes) const {
@@ -59,22 +67,36 @@ class MovePlanner {
              static_cast<double>(location->record.reservable_bytes);
     }
     double GetReservedFraction() const { return GetFraction(reserved_bytes); }
+    double GetAllocatedFraction(uint64_t added_data_bytes = 0) const {
+      return static_cast<double>(allocated_bytes + added_data_bytes) /
+             static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
+    }
+    // Whether it would be overcommitted, and much of it allocated.
+    bool MayFillUp(uint64_t added_size_bytes = 0, uint64_t added_data_bytes = 0) const;
   };
 
   struct MovableVolume {
     const VolumeRecord* record = nullptr;  // Null once it has a move.
     std::array<const StoreLocation*, kReplicaCount> locations{};
+    uint64_t data_bytes = 0;
   };
 
   Store* FindStore(uint64_t store_id);
+  // Whether `target` has room for the replica that `source` has, and would add no shared rack.
+  static bool CanTakeReplica(const MovableVolume& volume, const Store& source, const Store& target);
+  // Accounts for the move, and returns it.
+  static PlannedMove CommitBalancingMove(MovableVolume& volume, Store& source, Store& target);
+  // `targets` is in ascending order of allocated fraction.
+  std::optional<PlannedMove> PlanReliefMove(Store& source, std::span<Store* const> targets);
   std::optional<PlannedMove> PlanSeparation(const MovableVolume& volume) const;
   // `targets` is in ascending order of reserved fraction.
   std::optional<PlannedMove> PlanBalancingMove(EventLoop& loop, Store& source,
                                                std::span<Store* const> targets);
 
   const Topology& topology_;
-  std::vector<Store> stores_;  // Those that may receive a move, in ascending order of id.
-  size_t node_count_ = 0;      // Of `stores_`, like `rack_count_`.
+  const Placer& placer_;
+  std::vector<Store> stores_;  // Those that answer and have no mode, in ascending order of id.
+  size_t node_count_ = 0;      // Of the eligible stores, like `rack_count_`.
   size_t rack_count_ = 0;
   std::vector<MovableVolume> volumes_;
   std::vector<PlannedMove> drain_moves_;

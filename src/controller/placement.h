@@ -65,6 +65,11 @@ class Placer {
   // Requires a store of the topology.
   bool IsOnSlowNode(uint64_t store_id) const { return FindStore(store_id)->is_on_slow_node; }
   bool IsOutOfSpace(uint64_t store_id) const { return FindStore(store_id)->is_out_of_space; }
+  uint64_t GetCapacityBytes(uint64_t store_id) const {
+    return FindStore(store_id)->statistics.capacity_bytes;
+  }
+  // Returns the most that a replica of the volume has allocated.
+  uint64_t GetDataBytes(uint64_t volume_id) const;
   // Returns the largest size that a store is offered, or nothing if it is not a candidate.
   std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
@@ -118,7 +123,6 @@ class Placer {
   const Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,
                            uint64_t seed) const;
   Error DescribeFailure(const PlacementRequest& request) const;
-  uint64_t GetDataBytes(uint64_t volume_id) const;
 
   std::vector<Store> stores_;  // In ascending order of store id.
   absl::flat_hash_map<uint64_t, uint64_t> data_bytes_by_volume_;

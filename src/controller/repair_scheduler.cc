@@ -24,6 +24,8 @@ constexpr Duration kStartDelay = 5ms;
 // that mean, and continues until all are within the second.
 constexpr double kStartTolerance = 0.05;
 constexpr double kStopTolerance = 0.02;
+// Creations and deletions restart `rebalance_delay` for at most this multiple of it.
+constexpr int kMaxChurnDelayFactor = 4;
 
 }  // namespace
 
@@ -290,11 +292,18 @@ Task<> RepairScheduler::AdoptLayout(VolumeRecord record, Member source) {
 
 void RepairScheduler::QueueMoves(MovePlanner& planner) {
   for (const PlannedMove& planned : planner.GetDrainMoves()) QueueMove(planned);
-  // Stores are uneven in the middle of a bulk creation or deletion, and usually even after it.
+  if (options_.rebalances && !context_.is_rebuilding) {
+    for (const PlannedMove& planned : planner.PlanSpaceRelief()) QueueMove(planned);
+  }
+  // Stores are uneven in the middle of a bulk creation or deletion, and usually even after it. One
+  // that never ends is the cluster's steady state.
   const size_t volume_count = cache_.GetVolumes().size();
   const size_t previous_count = std::exchange(surveyed_volume_count_, volume_count);
   if (std::max(volume_count, previous_count) > std::min(volume_count, previous_count) * 101 / 100) {
-    DelayRebalancing();
+    const Duration delay = options_.rebalance_delay;
+    if (loop_.GetTime() - churn_end_time_ > delay) churn_start_time_ = loop_.GetTime();
+    churn_end_time_ = loop_.GetTime();
+    if ((churn_end_time_ - churn_start_time_) / kMaxChurnDelayFactor < delay) DelayRebalancing();
   }
   if (!options_.rebalances || loop_.GetTime() < rebalance_time_) return;
   const std::vector<PlannedMove> moves =

@@ -90,6 +90,9 @@ class RepairScheduler {
   TimePoint next_timeout_time_ = TimePoint::max();
   bool is_rebalancing_ = false;
   size_t surveyed_volume_count_ = 0;
+  // The first and the last survey of the latest period in which that count kept changing.
+  TimePoint churn_start_time_ = loop_.GetTime();
+  TimePoint churn_end_time_ = loop_.GetTime();
   Condition interval_changed_;
   CatalogCache cache_;
   OutageTracker outages_;

@@ -11,6 +11,15 @@ auto GetPrecedence(const StoreRecord& store, bool is_node_live) {
   return std::tuple(is_node_live && store.failure.empty(), store.boot_count, is_node_live);
 }
 
+NodeMode CombineModes(NodeMode node_mode, NodeMode store_mode) {
+  if (!store_mode.is_draining) return node_mode;
+  // Either drain may have been forced.
+  node_mode.keeps_racks_distinct =
+      store_mode.keeps_racks_distinct && (!node_mode.is_draining || node_mode.keeps_racks_distinct);
+  node_mode.is_draining = true;
+  return node_mode;
+}
+
 }  // namespace
 
 Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
@@ -31,8 +40,9 @@ Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
           GetPrecedence(known->record, known->is_node_live) >= GetPrecedence(store, is_live)) {
         continue;
       }
-      stores_[store.store.store_id] = {store,     node.name,  node.rack, is_live,
-                                       node.mode, node_index, rack_index};
+      stores_[store.store.store_id] = {
+          store,      node.name, node.rack, is_live, CombineModes(node.mode, store.mode),
+          node_index, rack_index};
     }
   }
 }

@@ -18,10 +18,16 @@ struct StoreLocation {
   std::string node_name;
   std::string rack;
   bool is_node_live = false;
-  NodeMode node_mode;
+  NodeMode node_mode;  // It includes a drain of the store alone.
   // Equal for the stores of one node, and of one rack. A node without a rack is a rack of its own.
   size_t node_index = 0;
   size_t rack_index = 0;
+
+  // Whether `name` is that of its node, its address, or its id in 16 hexadecimal digits.
+  bool HasName(std::string_view name) const {
+    return name == node_name || name == record.store.address ||
+           name == fmt::format("{:016x}", record.store.store_id);
+  }
 };
 
 // Where each store is, according to the node records.

@@ -95,22 +95,29 @@ Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
 // The placement may be older than a drain. A drain that starts after this sees the record.
 Task<Status> CheckNotDraining(KeyValueStore& metadata, const Topology& topology, Placer& placer,
                               const std::vector<Member>& members) {
-  std::vector<Result<KeyValue>> entries(members.size());
-  const auto get_node_name = [&](size_t index) -> const std::string& {
-    return topology.FindStore(members[index].store.store_id)->node_name;
+  // Two for each member: that of its node, and that of its store.
+  std::vector<Result<KeyValue>> entries(2 * members.size());
+  const auto get_key = [](const StoreLocation& location, size_t index) {
+    return index % 2 == 0 ? GetDrainingKey(location.node_name)
+                          : GetStoreDrainingKey(location.record.store.store_id);
+  };
+  const auto get_location = [&](size_t index) -> const StoreLocation& {
+    return *topology.FindStore(members[index / 2].store.store_id);
   };
   const IndexedTask read_key = [&](size_t index) {
-    return AssignResult(metadata.Get(GetDrainingKey(get_node_name(index))), entries[index]);
+    return AssignResult(metadata.Get(get_key(get_location(index), index)), entries[index]);
   };
-  co_await RunConcurrently(metadata.GetLoop(), members.size(), members.size(), read_key);
+  co_await RunConcurrently(metadata.GetLoop(), entries.size(), entries.size(), read_key);
   Status status;
-  for (size_t index = 0; index < members.size(); ++index) {
+  for (size_t index = 0; index < entries.size(); ++index) {
     if (!entries[index]) co_return std::unexpected(entries[index].error());
     if (entries[index]->revision == 0) continue;
+    const std::string key = get_key(get_location(index), index);
     for (const auto& [store_id, location] : topology.GetStores()) {
-      if (location.node_name == get_node_name(index)) placer.ExcludeStore(store_id);
+      if (get_key(location, index) == key) placer.ExcludeStore(store_id);
     }
-    status = MakeError(ErrorCode::kUnavailable, "node {} has begun to drain", get_node_name(index));
+    status = MakeError(ErrorCode::kUnavailable, "{}node {} has begun to drain",
+                       index % 2 == 0 ? "" : "a store of ", get_location(index).node_name);
   }
   co_return status;
 }

@@ -13,9 +13,23 @@ namespace {
 // A store rounds both its limit and each reservation to whole extents.
 constexpr uint64_t kRoundingMargin = 8 * kMiB;
 
+uint64_t GetUnreservedBytes(const VolumeInspection& inspection, uint64_t store_id) {
+  const uint64_t reservable_bytes =
+      inspection.topology.FindStore(store_id)->record.reservable_bytes;
+  const uint64_t reserved_bytes = inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
+  return reservable_bytes - std::min(reserved_bytes, reservable_bytes);
+}
+
+// An interrupted resize may have reserved some of `size_bytes`.
+uint64_t GetAddedBytes(const VolumeInspection& inspection, const MemberStatus& member,
+                       uint64_t size_bytes) {
+  const uint64_t own_bytes =
+      std::max(inspection.status.record.layout.size_bytes, member.replica->reserved_size_bytes);
+  return size_bytes - std::min(own_bytes, size_bytes);
+}
+
 // A store of an earlier release ignores ReserveSize, so this is its only check.
 Status CheckSpace(const VolumeInspection& inspection, uint64_t size_bytes) {
-  const uint64_t old_size_bytes = inspection.status.record.layout.size_bytes;
   const std::string& name = inspection.status.record.layout.name;
   std::map<uint64_t, uint64_t> added_bytes_by_store;
   for (const MemberStatus& member : inspection.status.members) {
@@ -26,15 +40,9 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t size_bytes) {
   }
   for (const MemberStatus& member : inspection.status.members) {
     const uint64_t store_id = member.member.store.store_id;
-    const uint64_t reservable_bytes =
-        inspection.topology.FindStore(store_id)->record.reservable_bytes;
-    const uint64_t reserved_bytes =
-        inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
-    const uint64_t free_bytes = reservable_bytes - std::min(reserved_bytes, reservable_bytes);
-    // An interrupted resize may have reserved some of it.
-    const uint64_t own_bytes = std::max(old_size_bytes, member.replica->reserved_size_bytes);
-    if (size_bytes <= own_bytes) continue;
-    const uint64_t added_bytes = size_bytes - own_bytes;
+    const uint64_t free_bytes = GetUnreservedBytes(inspection, store_id);
+    const uint64_t added_bytes = GetAddedBytes(inspection, member, size_bytes);
+    if (added_bytes == 0) continue;
     added_bytes_by_store[store_id] += added_bytes + kRoundingMargin;
     if (added_bytes_by_store[store_id] > free_bytes) {
       return MakeError(ErrorCode::kNoSpace,
@@ -51,6 +59,13 @@ bool HasSizeOf(const VolumeLayout& current, const VolumeLayout& changed) {
 }
 
 }  // namespace
+
+bool HasSpaceToGrow(const VolumeInspection& inspection, const MemberStatus& member,
+                    uint64_t size_bytes) {
+  const uint64_t added_bytes = GetAddedBytes(inspection, member, size_bytes);
+  return added_bytes == 0 || added_bytes + kRoundingMargin <=
+                                 GetUnreservedBytes(inspection, member.member.store.store_id);
+}
 
 Task<Status> ReserveSize(ClusterAccess cluster, const Topology& topology, VolumeStatus volume,
                          uint64_t size_bytes) {

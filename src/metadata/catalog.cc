@@ -233,7 +233,7 @@ Task<Result<std::vector<Registered<NodeRecord>>>> Catalog::ListNodes() {
   auto nodes =
       co_await ListRegistered<NodeRecord>(store_, keys::kNodePrefix, keys::kLiveNodePrefix);
   if (!nodes) co_return nodes;
-  for (auto& [record, is_live] : *nodes) record.mode = modes->GetMode(record.name);
+  for (auto& [record, is_live] : *nodes) modes->ApplyModes(record);
   co_return nodes;
 }
 

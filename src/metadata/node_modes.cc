@@ -3,9 +3,18 @@
 #include "metadata/keys.h"
 
 namespace walbd {
+namespace {
+
+constexpr std::string_view kStoreKeyInfix = "stores/";
+
+}  // namespace
 
 std::string GetDrainingKey(std::string_view node_name) {
   return fmt::format("{}draining/{}", keys::kNodeModePrefix, node_name);
+}
+
+std::string GetStoreDrainingKey(uint64_t store_id) {
+  return GetDrainingKey(fmt::format("{}{:016x}", kStoreKeyInfix, store_id));
 }
 
 std::string GetMaintenanceKey(std::string_view node_name) {
@@ -18,12 +27,22 @@ void NodeModeTable::SetKey(std::string_view key, const std::optional<std::string
     modes_[node_name].is_draining = value.has_value();
     modes_[node_name].keeps_racks_distinct = value == kUnforcedDrainValue;
   }
+  if (key.starts_with(GetDrainingKey(kStoreKeyInfix))) {
+    store_modes_[std::string(key)] = {.is_draining = value.has_value(),
+                                      .keeps_racks_distinct = value == kUnforcedDrainValue};
+  }
   if (key == GetMaintenanceKey(node_name)) modes_[node_name].is_in_maintenance = value.has_value();
 }
 
-NodeMode NodeModeTable::GetMode(const std::string& node_name) const {
-  const auto mode = modes_.find(node_name);
-  return mode == modes_.end() ? NodeMode() : mode->second;
+void NodeModeTable::ApplyModes(NodeRecord& node) const {
+  const auto find_mode = [](const auto& modes, const std::string& key) {
+    const auto mode = modes.find(key);
+    return mode == modes.end() ? NodeMode() : mode->second;
+  };
+  node.mode = find_mode(modes_, node.name);
+  for (StoreRecord& store : node.stores) {
+    store.mode = find_mode(store_modes_, GetStoreDrainingKey(store.store.store_id));
+  }
 }
 
 Task<Result<NodeModeTable>> ReadNodeModes(KeyValueStore& store) {

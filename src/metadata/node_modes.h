@@ -19,17 +19,21 @@ namespace walbd {
 inline constexpr std::string_view kUnforcedDrainValue = "unforced";
 
 std::string GetDrainingKey(std::string_view node_name);
+// Needs kFeatureFormatVersion. It starts with GetDrainingKey("").
+std::string GetStoreDrainingKey(uint64_t store_id);
 std::string GetMaintenanceKey(std::string_view node_name);
 
 // The modes of all nodes, as derived from the keys under keys::kNodeModePrefix.
 class NodeModeTable {
  public:
-  // Records that `key` is present or absent. Other keys than the two above are ignored.
+  // Records that `key` is present or absent. Other keys than the three above are ignored.
   void SetKey(std::string_view key, const std::optional<std::string>& value);
-  NodeMode GetMode(const std::string& node_name) const;
+  // Sets the modes of `node` and of its stores.
+  void ApplyModes(NodeRecord& node) const;
 
  private:
-  std::map<std::string, NodeMode> modes_;
+  std::map<std::string, NodeMode> modes_;        // By node name.
+  std::map<std::string, NodeMode> store_modes_;  // By key.
 };
 
 Task<Result<NodeModeTable>> ReadNodeModes(KeyValueStore& store);

@@ -39,6 +39,15 @@ struct ProcessRecord {
   uint32_t record_version = kFirstFormatVersion;  // The record's own "version".
 };
 
+// What an operator has declared about a node, or about one of its stores.
+struct NodeMode {
+  bool is_draining = false;        // Its replicas move elsewhere, and it gets no new volumes.
+  bool is_in_maintenance = false;  // It may stop at any time, and is not replaced while it is down.
+  bool keeps_racks_distinct = false;  // Its drain was not forced.
+
+  bool operator==(const NodeMode&) const = default;
+};
+
 struct StoreRecord {
   StoreAddress store;             // The id is 0 for a failed store whose id is unreadable.
   uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
@@ -47,17 +56,9 @@ struct StoreRecord {
       kFirstFormatVersion;  // The highest is the version of the node's record.
   uint64_t boot_count = 0;  // Of its run on this node. Release 0.1 does not record it.
   bool is_refused = false;  // Another node holds the id of the store on this disk.
+  NodeMode mode;            // Like NodeRecord::mode, for a drain of this store alone.
 
   bool operator==(const StoreRecord&) const = default;
-};
-
-// What an operator has declared about a node.
-struct NodeMode {
-  bool is_draining = false;        // Its replicas move to other nodes, and it gets no new volumes.
-  bool is_in_maintenance = false;  // It may stop at any time, and is not replaced while it is down.
-  bool keeps_racks_distinct = false;  // Its drain was not forced.
-
-  bool operator==(const NodeMode&) const = default;
 };
 
 // It remains while the node is down. A store that no node lists is regarded as lost.
@@ -121,9 +122,10 @@ struct ProgressRecord {
 enum class VolumeState : uint8_t { kCreating, kActive, kRecovering, kDeleting };
 
 enum class MoveReason : uint8_t {
-  kDrain,     // The replica's node is draining.
+  kDrain,     // The replica's node or store is draining.
   kSeparate,  // The replica shares a node or a rack with another.
   kBalance,   // Its store is fuller than others.
+  kManual,    // An operator or a resize asked for it. Needs kFeatureFormatVersion.
 };
 
 // The replacement of a voter that is intact. It lasts while the layout has a fourth member.

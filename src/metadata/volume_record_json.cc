@@ -13,7 +13,8 @@ namespace {
 constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
                                                       "deleting"};
 constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
-constexpr std::array<std::string_view, 3> kMoveReasonNames{"drain", "separate", "balance"};
+constexpr std::array<std::string_view, 4> kMoveReasonNames{"drain", "separate", "balance",
+                                                           "manual"};
 
 template <typename Enum>
 Enum ParseEnum(JsonView json, const auto& names) {

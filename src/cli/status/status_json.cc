@@ -135,6 +135,7 @@ Json ToJson(const StoreStatus& store) {
           {"address", store.record.store.address},
           {"state", GetStoreStateName(store)},
           {"error", store.record.failure.empty() ? store.error : store.record.failure},
+          {"draining", store.record.mode.is_draining},
           {"replica_count", store.replica_count},
           {"scrub_age_seconds", store.scrub_age_seconds ? Json(*store.scrub_age_seconds) : Json()},
           {"statistics", store.statistics ? ToJson(*store.statistics) : Json()}};

@@ -126,7 +126,8 @@ std::string FormatProblems(const ClusterStatus& cluster, const Diagnosis& diagno
 }
 
 std::string FormatStoreState(const NodeStatus& node, const StoreStatus& store) {
-  return fmt::format("{}{}{}", GetStoreStateName(store), node.mode.is_draining ? ",draining" : "",
+  return fmt::format("{}{}{}", GetStoreStateName(store),
+                     node.mode.is_draining || store.record.mode.is_draining ? ",draining" : "",
                      node.mode.is_in_maintenance ? ",maintenance" : "");
 }
 
@@ -152,7 +153,7 @@ std::string FormatClusterStatus(const ClusterStatus& cluster) {
   const std::vector<NodeStatus> nodes = SelectForSummary(cluster.nodes, [](const NodeStatus& node) {
     return node.mode != NodeMode() ||
            std::ranges::any_of(node.stores, [](const StoreStatus& store) {
-             return GetStoreStateName(store) != "up";
+             return GetStoreStateName(store) != "up" || store.record.mode.is_draining;
            });
   });
   if (!nodes.empty()) text += "\n" + FormatNodeList(GetSummaryRows(nodes));

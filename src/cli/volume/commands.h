@@ -20,6 +20,7 @@ void AddVolumeName(CLI::App& command, auto& names) {
 void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);
 // `export-doubtful` and `accept-doubtful`.
 void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume);
+void AddMoveCommand(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.
 void AddImageCommands(CommandLine& command_line, CLI::App& volume);
 

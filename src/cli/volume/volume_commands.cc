@@ -74,9 +74,10 @@ Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
+  const auto print_move = [](const std::string& text) { fmt::print(stderr, "{}\n", text); };
   return PrintChangedLayout(
-      client.Execute(ResizeVolumeOperation{arguments.name, arguments.size_bytes}), arguments,
-      "Resized");
+      client.Run(ResizeVolumeWithMoves, arguments.name, arguments.size_bytes, print_move),
+      arguments, "Resized");
 }
 
 Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
@@ -260,6 +261,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   AddSettingsCommands(command_line, volume);
   AddImageCommands(command_line, volume);
   AddDoubtfulCommands(command_line, volume);
+  AddMoveCommand(command_line, volume);
   AddAttachCommand(command_line, volume);
 
   for (CLI::App* command : {&create, &resize}) {

@@ -61,7 +61,7 @@ TEST_F(BudgetTest, RateNeverFallsBelowTheMinimum) {
   Duration latency = 2ms;
   const auto get_latency = [&latency](uint64_t) { return latency += latency / 2000; };
   Run(500ms, get_latency);
-  EXPECT_NEAR(Run(1s, get_latency), BackgroundBudget::kMinBytesPerSecond / kMiB, 1);
+  EXPECT_NEAR(Run(1s, get_latency), 16, 1);
 }
 
 TEST_F(BudgetTest, BaselineFollowsAHigherClientLoadAndNotTheCopy) {

@@ -1,0 +1,43 @@
+#include "admin/replica_move.h"
+#include "cli/cluster_command.h"
+#include "cli/volume/commands.h"
+
+namespace walbd {
+namespace {
+
+struct MoveArguments {
+  std::string name;
+  MoveOptions options;
+  uint32_t timeout_seconds = 0;  // 0 waits without a limit.
+};
+
+Status RunMove(ClusterClient& client, const MoveArguments& arguments) {
+  MoveOptions options = arguments.options;
+  if (arguments.timeout_seconds > 0) {
+    options.timeout = std::chrono::seconds(arguments.timeout_seconds);
+  }
+  const Result<Member> member = client.Run(MoveReplica, arguments.name, options);
+  if (!member) return std::unexpected(member.error());
+  fmt::print("{} the replica of {} from {} to {}\n", options.waits ? "Moved" : "Moving",
+             arguments.name, options.source, member->store.address);
+  return {};
+}
+
+}  // namespace
+
+void AddMoveCommand(CommandLine& command_line, CLI::App& volume) {
+  auto arguments = std::make_shared<MoveArguments>();
+  MoveOptions& options = arguments->options;
+  CLI::App& command = *volume.add_subcommand("move", "Move one replica to another store");
+  SetClusterAction(command_line, command, arguments, RunMove);
+  AddVolumeName(command, arguments->name);
+  command.add_option("--from", options.source, "Its node, or its store's address or id")
+      ->required();
+  command.add_option("--to", options.target, "A node or a store (default: chosen as for a drain)");
+  command.add_flag("--force", options.may_share_rack, "Even if replicas will share a rack");
+  CLI::Option* wait = command.add_flag("--wait", options.waits, "Wait until the move has ended");
+  AddSecondsOption(command, "--timeout", arguments->timeout_seconds, "Exit with 1 after this long")
+      ->needs(wait);
+}
+
+}  // namespace walbd
