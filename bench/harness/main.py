@@ -37,7 +37,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--shrink", type=int, metavar="N",
         help="use at most N volumes and a 32nd of each size; such a run does not count")
     add("--rate", type=float, metavar="WRITES",
-        help="fixed writes/s for the rows *-p99 and hosts-25k, instead of their own")
+        help="fixed writes/s for the rows *-p99, hosts-25k and repair-*, instead of their own")
     add("--node-cores", type=int, default=6, metavar="N",
         help="cores of the node in the rows *node-* (default: 6)")
     add("--client-cores", type=int, metavar="N",

@@ -65,8 +65,9 @@ MovePlanner::MovePlanner(const Topology& topology, const Placer& placer)
     }
     stores_.push_back(
         {.location = &location,
+         .replica_overhead_bytes = placer.GetStatistics(store_id).replica_overhead_bytes,
          .free_bytes = *free_bytes,
-         .capacity_bytes = placer.GetCapacityBytes(store_id),
+         .capacity_bytes = placer.GetStatistics(store_id).capacity_bytes,
          .is_eligible = !placer.IsOnSlowNode(store_id) && !placer.IsOutOfSpace(store_id)});
     if (!stores_.back().is_eligible) continue;
     node_indexes.insert(location.node_index);
@@ -89,7 +90,7 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
     Store* store = FindStore(member.store.store_id);
     if (store == nullptr || (record.move && record.move->replica_id == member.replica_id)) continue;
     store->reserved_bytes += record.layout.size_bytes;
-    store->allocated_bytes += data_bytes;
+    store->allocated_bytes += data_bytes + store->replica_overhead_bytes;
   }
   if (!is_movable) return;
   WALBD_CHECK(members.size() == kReplicaCount);
@@ -134,9 +135,9 @@ PlannedMove MovePlanner::CommitBalancingMove(MovableVolume& volume, Store& sourc
   planned.placement.required_store_id = target.location->record.store.store_id;
   const uint64_t size_bytes = volume.record->layout.size_bytes;
   source.reserved_bytes -= size_bytes;
-  source.allocated_bytes -= volume.data_bytes;
+  source.allocated_bytes -= volume.data_bytes + source.replica_overhead_bytes;
   target.reserved_bytes += size_bytes;
-  target.allocated_bytes += volume.data_bytes;
+  target.allocated_bytes += volume.data_bytes + target.replica_overhead_bytes;
   target.free_bytes -= size_bytes;
   volume.record = nullptr;
   return planned;

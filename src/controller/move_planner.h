@@ -56,7 +56,8 @@ class MovePlanner {
   struct Store {
     const StoreLocation* location = nullptr;
     uint64_t reserved_bytes = 0;   // By the records, once the moves in progress have finished.
-    uint64_t allocated_bytes = 0;  // Likewise.
+    uint64_t allocated_bytes = 0;  // Likewise, with each replica's overhead.
+    uint64_t replica_overhead_bytes = 0;
     uint64_t free_bytes = 0;
     uint64_t capacity_bytes = 0;
     bool is_eligible = false;            // It may receive a move. Others only give up data.
@@ -68,7 +69,9 @@ class MovePlanner {
     }
     double GetReservedFraction() const { return GetFraction(reserved_bytes); }
     double GetAllocatedFraction(uint64_t added_data_bytes = 0) const {
-      return static_cast<double>(allocated_bytes + added_data_bytes) /
+      const uint64_t added_bytes =
+          added_data_bytes == 0 ? 0 : added_data_bytes + replica_overhead_bytes;
+      return static_cast<double>(allocated_bytes + added_bytes) /
              static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
     }
     // Whether it would be overcommitted, and much of it allocated.

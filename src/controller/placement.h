@@ -65,8 +65,8 @@ class Placer {
   // Requires a store of the topology.
   bool IsOnSlowNode(uint64_t store_id) const { return FindStore(store_id)->is_on_slow_node; }
   bool IsOutOfSpace(uint64_t store_id) const { return FindStore(store_id)->is_out_of_space; }
-  uint64_t GetCapacityBytes(uint64_t store_id) const {
-    return FindStore(store_id)->statistics.capacity_bytes;
+  const StoreStatistics& GetStatistics(uint64_t store_id) const {
+    return FindStore(store_id)->statistics;
   }
   // Returns the most that a replica of the volume has allocated.
   uint64_t GetDataBytes(uint64_t volume_id) const;

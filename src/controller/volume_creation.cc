@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "controller/assessment.h"
@@ -16,6 +17,7 @@
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
 #include "metadata/catalog_epoch.h"
+#include "metadata/keys.h"
 #include "metadata/node_modes.h"
 
 namespace walbd {
@@ -28,6 +30,10 @@ constexpr int kMaxAttempts = 4;
 // A creation that holds the name for this long is assumed to have been interrupted.
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kNamePollInterval = 100ms;
+// Creations take turns unless three nodes have room for this many volumes of their size.
+constexpr uint64_t kUnlockedCreationCount = 16;
+constexpr Duration kCreationLockTimeToLive = 3s;
+constexpr Duration kCreationLockTimeout = 30s;
 
 PlacementRequest MakePlacementRequest(const VolumeSpec& spec) {
   return {.size_bytes = spec.size_bytes, .replica_count = kReplicaCount};
@@ -64,6 +70,38 @@ Task<Placer> CreatePlacer(StoreClient& client, const Topology& topology,
   SurveyRequests requests = RequestStatistics(topology);
   const Survey survey = co_await SurveyStores(client, topology, std::move(requests));
   co_return Placer(topology, survey);
+}
+
+// Whether the volume fits, and concurrent creations that do not see each other's choices could fill
+// a store, or leave the free space on fewer than three nodes.
+bool IsNearlyFull(EventLoop& loop, const Placer& placer, const VolumeSpec& spec) {
+  PlacementRequest request = MakePlacementRequest(spec);
+  if (!spec.Validate() || !Placer(placer).PlaceReplicas(loop, request)) return false;
+  request.size_bytes *= kUnlockedCreationCount;
+  return !Placer(placer).PlaceReplicas(loop, request);
+}
+
+// The lock only improves placement, so a creation proceeds without it after an error or a timeout.
+// Returns the lease to revoke.
+Task<std::optional<LeaseId>> AcquireCreationLock(KeyValueStore& metadata) {
+  EventLoop& loop = metadata.GetLoop();
+  for (const TimePoint deadline = loop.GetTime() + kCreationLockTimeout;
+       loop.GetTime() < deadline;) {
+    const Result<KeyValue> lock = co_await metadata.Get(keys::kCreationLock);
+    if (!lock) break;
+    if (lock->revision != 0) {
+      co_await Sleep(loop, kNamePollInterval);
+      continue;
+    }
+    const Result<LeaseId> lease_id = co_await metadata.GrantLease(kCreationLockTimeToLive);
+    if (!lease_id) break;
+    Transaction transaction;
+    transaction.comparisons.push_back({keys::kCreationLock, 0});
+    transaction.mutations.push_back({keys::kCreationLock, "", *lease_id});
+    const Result<Revision> revision = co_await metadata.Commit(std::move(transaction));
+    if (revision || revision.error().code != ErrorCode::kConflict) co_return *lease_id;
+  }
+  co_return std::nullopt;
 }
 
 Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
@@ -221,6 +259,11 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
     co_return results;
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
+  std::optional<LeaseId> lock_lease_id;
+  if (specs.size() == 1 && IsNearlyFull(cluster.stores.GetLoop(), placer, specs.front())) {
+    lock_lease_id = co_await AcquireCreationLock(cluster.metadata);
+    placer = co_await CreatePlacer(cluster.stores, *topology, specs);
+  }
   BatchingStore batching_store(cluster.metadata);
   const ClusterAccess batching_cluster{batching_store, cluster.stores, cluster.layout_key};
   const IndexedTask create_volume = [&](size_t index) {
@@ -229,6 +272,7 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentCreations,
                            create_volume);
+  if (lock_lease_id) co_await cluster.metadata.RevokeLease(*lock_lease_id);
   co_return results;
 }
 

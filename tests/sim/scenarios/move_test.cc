@@ -4,7 +4,10 @@
 
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
+#include "admin/replica_move.h"
 #include "controller/assessment.h"
+#include "controller/placement.h"
+#include "io/concurrency.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -144,6 +147,47 @@ TEST_P(MoveTest, CatalogIsRebuiltAtEachStepOfAMove) {
       EXPECT_EQ(volume.outcome, RebuildOutcome::kRestored);
     CheckHealthBecomesOk(scenario);
     EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
+  }
+}
+
+TEST_P(MoveTest, ManualMovesUnderLoadEndAtTheirTargets) {
+  ClusterOptions options = MakeOptions(4, 1);
+  options.controller.rebalances = false;
+  options.controller.survey_interval = 5ms;  // The controller then finds learners as missing.
+  Scenario scenario(GetParam(), options);
+  Client& client = *FillVolumes(scenario, 1).front();
+  for (int move_count = 0; move_count < 4; ++move_count) {
+    scenario.RunFor(2s);
+    const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+    const Member& moved = layout.members.front();
+    const MoveOptions move{.source = moved.store.address, .waits = true};
+    const Result<Member> member =
+        scenario.GetSimulation().RunTask(MoveReplica(scenario.GetAdminAccess(), layout.name, move));
+    ASSERT_TRUE(member) << member.error().message;
+    const VolumeLayout successor = scenario.GetLayout(scenario.GetVolume());
+    EXPECT_EQ(successor.FindMember(moved.replica_id), nullptr);
+    EXPECT_NE(successor.FindMember(member->replica_id), nullptr);
+  }
+  EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
+}
+
+TEST_P(MoveTest, NineSimultaneousCreationsSucceedWhereTenFit) {
+  constexpr uint64_t kVolumeBlocks = 512 * kMiB / kBlockSize;
+  for (const size_t node_count : {5, 6}) {
+    const uint64_t disk_size = ((30 / node_count * 560) + 256) * kMiB;
+    Scenario scenario(
+        GetParam(),
+        {.node_count = node_count, .volume_block_counts = {}, .node = {.disk_size = disk_size}});
+    std::vector<Status> results(9);
+    const IndexedTask create = [&](size_t index) {
+      return AssignResult(scenario.AddVolume(kVolumeBlocks), results[index]);
+    };
+    scenario.GetSimulation().RunTask(RunConcurrently(scenario.GetAdminAccess().stores.GetLoop(),
+                                                     results.size(), results.size(), create));
+    for (const Status& result : results) EXPECT_TRUE(result) << result.error().message;
+    const StoreStatistics statistics = scenario.FetchStatistics(kA);
+    const uint64_t replica_bytes = GetReservationBytes(statistics, kVolumeBlocks * kBlockSize);
+    EXPECT_EQ(statistics.capacity_bytes / replica_bytes * node_count, 10 * kReplicaCount);
   }
 }
 

@@ -88,6 +88,7 @@ TEST_P(RepairBudgetTest, F7VolumeWithoutAQuorumCopiesFirstAndServesReads) {
                     {.volume_block_counts = std::vector(kOtherVolumeCount + 1, kVolumeBlocks),
                      .node = {.replica = {.resync_bytes_per_second = 4 * kMiB}}});
   std::vector<Client*> clients;
+  clients.reserve(kOtherVolumeCount);
   for (size_t index = 0; index < kOtherVolumeCount; ++index) {
     clients.push_back(&AttachVolume(scenario, index));
   }

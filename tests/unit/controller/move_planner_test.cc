@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <iterator>
+#include <map>
 #include <set>
 
 #include "tests/sim/runtime/simulation.h"
@@ -43,7 +45,8 @@ class MovePlannerTest : public testing::Test {
     Placer placer = MakePlacer(topology);
     MovePlanner planner(topology, placer);
     for (const VolumeRecord& record : records_) planner.AddVolume(record, /*is_movable=*/true);
-    std::vector<PlannedMove> moves = planner.PlanRebalancing(loop_, kTolerance);
+    std::vector<PlannedMove> moves = planner.PlanSpaceRelief();
+    std::ranges::move(planner.PlanRebalancing(loop_, kTolerance), std::back_inserter(moves));
     moves.insert(moves.end(), planner.GetDrainMoves().begin(), planner.GetDrainMoves().end());
     size_t move_count = 0;
     for (const PlannedMove& planned : moves) {
@@ -95,6 +98,16 @@ class MovePlannerTest : public testing::Test {
     const std::vector<uint64_t> sizes = GetReservedBytes();
     for (size_t index = 0; index < sizes.size(); ++index) {
       survey.replies[index + 1]->statistics.reserved_bytes = sizes[index];
+      survey.replies[index + 1]->statistics.capacity_bytes = capacity_bytes_;
+    }
+    for (const VolumeRecord& record : records_) {
+      const auto data = data_bytes_.find(record.layout.volume_id);
+      if (data == data_bytes_.end()) continue;
+      for (const Member& member : record.layout.members) {
+        GetStatusReply& reply = *survey.replies[member.store.store_id];
+        reply.replicas.push_back({.volume_id = data->first, .allocated_bytes = data->second});
+        reply.statistics.allocated_bytes += data->second;
+      }
     }
     return {topology, survey};
   }
@@ -103,7 +116,35 @@ class MovePlannerTest : public testing::Test {
   sim::Process& loop_ = simulation_.CreateProcess("controller");
   std::vector<Registered<NodeRecord>> nodes_;
   std::vector<VolumeRecord> records_;
+  uint64_t capacity_bytes_ = 0;
+  std::map<uint64_t, uint64_t> data_bytes_;  // By volume id.
 };
+
+TEST_F(MovePlannerTest, DataLeavesFillingStoresAndReservationsStayEven) {
+  capacity_bytes_ = kTiB;
+  AddNodes(3, 1, 4 * kTiB);
+  AddVolumes(20);
+  for (uint64_t id = 1; id <= 20; ++id) {
+    records_[id - 1].layout.volume_id = id;
+    data_bytes_[id] = 25 * kGiB;
+  }
+  AddNodes(3, 1, 4 * kTiB);
+  AddVolumes(20);
+  RunUntilConverged();
+  EXPECT_EQ(RunRound(), 0);
+  for (auto& [id, data_bytes] : data_bytes_) data_bytes = 45 * kGiB;
+  EXPECT_GT(RunUntilConverged(), 0);
+  const Placer placer = MakePlacer(Topology(nodes_));
+  std::vector<uint64_t> allocated_bytes(nodes_.size());
+  for (const VolumeRecord& record : records_) {
+    for (const Member& member : record.layout.members) {
+      allocated_bytes[member.store.store_id - 1] += placer.GetDataBytes(record.layout.volume_id);
+    }
+  }
+  EXPECT_LE(std::ranges::max(allocated_bytes), kTiB * 6 / 10);
+  const auto [min_bytes, max_bytes] = std::ranges::minmax(GetReservedBytes());
+  EXPECT_LE(max_bytes - min_bytes, kVolumeSize);
+}
 
 TEST_F(MovePlannerTest, NewRackOfAFleetIsFilledWithFewMovesAndThenNothingMoves) {
   AddNodes(120, 20);
