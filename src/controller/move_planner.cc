@@ -90,7 +90,8 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
     Store* store = FindStore(member.store.store_id);
     if (store == nullptr || (record.move && record.move->replica_id == member.replica_id)) continue;
     store->reserved_bytes += record.layout.size_bytes;
-    store->allocated_bytes += data_bytes + store->replica_overhead_bytes;
+    store->allocated_bytes += data_bytes;
+    ++store->replica_count;
   }
   if (!is_movable) return;
   WALBD_CHECK(members.size() == kReplicaCount);
@@ -113,8 +114,17 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   volumes_.push_back(volume);
 }
 
+double MovePlanner::Store::GetAllocatedFraction(uint64_t added_data_bytes) const {
+  const uint64_t overhead_bytes =
+      (replica_count + (added_data_bytes > 0 ? 1 : 0)) * replica_overhead_bytes;
+  return static_cast<double>(allocated_bytes + added_data_bytes + overhead_bytes) /
+         static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
+}
+
 bool MovePlanner::Store::MayFillUp(uint64_t added_size_bytes, uint64_t added_data_bytes) const {
-  return reserved_bytes + added_size_bytes > capacity_bytes &&
+  const uint64_t overhead_bytes =
+      (replica_count + (added_size_bytes > 0 ? 1 : 0)) * replica_overhead_bytes;
+  return reserved_bytes + added_size_bytes + overhead_bytes > capacity_bytes &&
          GetAllocatedFraction(added_data_bytes) > kReliefFraction;
 }
 
@@ -135,9 +145,11 @@ PlannedMove MovePlanner::CommitBalancingMove(MovableVolume& volume, Store& sourc
   planned.placement.required_store_id = target.location->record.store.store_id;
   const uint64_t size_bytes = volume.record->layout.size_bytes;
   source.reserved_bytes -= size_bytes;
-  source.allocated_bytes -= volume.data_bytes + source.replica_overhead_bytes;
+  source.allocated_bytes -= volume.data_bytes;
+  --source.replica_count;
   target.reserved_bytes += size_bytes;
-  target.allocated_bytes += volume.data_bytes + target.replica_overhead_bytes;
+  target.allocated_bytes += volume.data_bytes;
+  ++target.replica_count;
   target.free_bytes -= size_bytes;
   volume.record = nullptr;
   return planned;

@@ -8,7 +8,6 @@
 // reservable_bytes over the stores, and a move of a later kind never undoes an earlier kind. So the
 // moves end.
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -56,7 +55,8 @@ class MovePlanner {
   struct Store {
     const StoreLocation* location = nullptr;
     uint64_t reserved_bytes = 0;   // By the records, once the moves in progress have finished.
-    uint64_t allocated_bytes = 0;  // Likewise, with each replica's overhead.
+    uint64_t allocated_bytes = 0;  // Likewise, as is the next.
+    uint64_t replica_count = 0;
     uint64_t replica_overhead_bytes = 0;
     uint64_t free_bytes = 0;
     uint64_t capacity_bytes = 0;
@@ -68,12 +68,8 @@ class MovePlanner {
              static_cast<double>(location->record.reservable_bytes);
     }
     double GetReservedFraction() const { return GetFraction(reserved_bytes); }
-    double GetAllocatedFraction(uint64_t added_data_bytes = 0) const {
-      const uint64_t added_bytes =
-          added_data_bytes == 0 ? 0 : added_data_bytes + replica_overhead_bytes;
-      return static_cast<double>(allocated_bytes + added_bytes) /
-             static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
-    }
+    // The parameters of these describe one further replica, if they are not zero.
+    double GetAllocatedFraction(uint64_t added_data_bytes = 0) const;
     // Whether it would be overcommitted, and much of it allocated.
     bool MayFillUp(uint64_t added_size_bytes = 0, uint64_t added_data_bytes = 0) const;
   };

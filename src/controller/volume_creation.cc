@@ -74,11 +74,17 @@ Task<Placer> CreatePlacer(StoreClient& client, const Topology& topology,
 
 // Whether the volume fits, and concurrent creations that do not see each other's choices could fill
 // a store, or leave the free space on fewer than three nodes.
-bool IsNearlyFull(EventLoop& loop, const Placer& placer, const VolumeSpec& spec) {
-  PlacementRequest request = MakePlacementRequest(spec);
-  if (!spec.Validate() || !Placer(placer).PlaceReplicas(loop, request)) return false;
-  request.size_bytes *= kUnlockedCreationCount;
-  return !Placer(placer).PlaceReplicas(loop, request);
+bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSpec& spec) {
+  const auto has_room_for = [&](uint64_t volume_count) {
+    std::set<size_t> node_indexes;
+    for (const auto& [store_id, location] : topology.GetStores()) {
+      if (placer.GetFreeBytes(store_id).value_or(0) / volume_count >= spec.size_bytes) {
+        node_indexes.insert(location.node_index);
+      }
+    }
+    return node_indexes.size() >= kReplicaCount;
+  };
+  return has_room_for(1) && !has_room_for(kUnlockedCreationCount);
 }
 
 // The lock only improves placement, so a creation proceeds without it after an error or a timeout.
@@ -260,7 +266,7 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   std::optional<LeaseId> lock_lease_id;
-  if (specs.size() == 1 && IsNearlyFull(cluster.stores.GetLoop(), placer, specs.front())) {
+  if (specs.size() == 1 && IsNearlyFull(*topology, placer, specs.front())) {
     lock_lease_id = co_await AcquireCreationLock(cluster.metadata);
     placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   }
