@@ -389,6 +389,12 @@ Task<Status> StartStoreDrain(ClusterAccess cluster, std::string node_name, std::
   const Result<StoreRecord> store = co_await FindStoreOfNode(cluster, node_name, store_name);
   if (!store) co_return std::unexpected(store.error());
   if (store->mode.is_draining && !is_forced) co_return Status{};
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  if (topology->CountStores(node_name) < 2) {
+    co_return MakeError(ErrorCode::kConflict, "node {} has one store; drain it without --store",
+                        node_name);
+  }
   if (!is_forced) {
     const DrainScope scope{NodeNames(1, node_name), store->store.store_id};
     const Status is_possible = co_await CheckDrain(cluster, scope);

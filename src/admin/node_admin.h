@@ -24,9 +24,9 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
 // Moves that are still copying are abandoned. Replicas return only through rebalancing.
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names);
 
-// These concern one store of a node, by its address or its id, and need kFeatureFormatVersion. Its
-// replicas may move to the node's other stores. The drain belongs to the store's id, so it does not
-// apply to a disk that replaces the store.
+// These concern one of a node's several stores, by its address or its id, and need
+// kFeatureFormatVersion. Its replicas may move to the node's other stores. The drain belongs to the
+// store's id, so it does not apply to a disk that replaces the store.
 Task<Status> StartStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name,
                              bool is_forced);
 Task<Status> CancelStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name);

@@ -35,6 +35,20 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelDrainOperation&
                      CancelDrain(cluster, operation.node_names));
 }
 
+Task<Status> ExecuteOperation(ClusterAccess cluster, const StartStoreDrainOperation& operation) {
+  const auto& [node_name, store_name, is_forced] = operation;
+  return ChangeNodes(
+      cluster, {node_name},
+      fmt::format("{} store {} of", is_forced ? "force the drain of" : "drain", store_name),
+      StartStoreDrain(cluster, node_name, store_name, is_forced));
+}
+
+Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelStoreDrainOperation& operation) {
+  const auto& [node_name, store_name] = operation;
+  return ChangeNodes(cluster, {node_name}, fmt::format("end the drain of store {} of", store_name),
+                     CancelStoreDrain(cluster, node_name, store_name));
+}
+
 Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveNodesOperation& operation) {
   return ChangeNodes(cluster, operation.node_names, "remove",
                      RemoveNodes(cluster, operation.node_names));

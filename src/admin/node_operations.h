@@ -21,6 +21,19 @@ struct CancelDrainOperation {
 };
 Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelDrainOperation& operation);
 
+struct StartStoreDrainOperation {
+  std::string node_name;
+  std::string store_name;
+  bool is_forced = false;
+};
+Task<Status> ExecuteOperation(ClusterAccess cluster, const StartStoreDrainOperation& operation);
+
+struct CancelStoreDrainOperation {
+  std::string node_name;
+  std::string store_name;
+};
+Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelStoreDrainOperation& operation);
+
 struct RemoveNodesOperation {
   NodeNames node_names;
 };

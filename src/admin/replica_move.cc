@@ -224,7 +224,7 @@ Task<Result<VolumeLayout>> ResizeVolumeWithMoves(ClusterAccess cluster, std::str
                         resized.error().message, moves.error().message);
   }
   for (const MoveOptions& move : *moves) {
-    on_move(fmt::format("Moving the replica at {} to {}", move.source, move.target));
+    if (on_move) on_move(fmt::format("Moving the replica at {} to {}", move.source, move.target));
     const Result<Member> moved = co_await MoveReplicaForSize(cluster, name, move, size_bytes);
     if (!moved) co_return std::unexpected(moved.error());
   }

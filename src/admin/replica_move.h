@@ -26,7 +26,7 @@ struct MoveOptions {
 Task<Result<Member>> MoveReplica(ClusterAccess cluster, std::string name, MoveOptions options);
 
 // Like ResizeVolume, but first moves the replicas whose stores lack the space, if other stores can
-// take all of them. `on_move` receives a description of each move as it starts.
+// take all of them. `on_move`, if set, receives a description of each move as it starts.
 Task<Result<VolumeLayout>> ResizeVolumeWithMoves(ClusterAccess cluster, std::string name,
                                                  uint64_t size_bytes,
                                                  std::function<void(const std::string&)> on_move);

@@ -96,8 +96,18 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   if (const Status valid = spec.Validate(); !valid) co_return std::unexpected(valid.error());
   const std::string action =
       fmt::format("resize volume {} to {} bytes", spec.name, spec.size_bytes);
+  co_return co_await RunAudited(
+      cluster.metadata, action,
+      ResizeVolumeWithMoves(cluster, spec.name, spec.size_bytes, operation.on_move));
+}
+
+Task<Result<Member>> ExecuteOperation(ClusterAccess cluster, MoveReplicaOperation operation) {
+  const Status valid = ValidateName("volume", operation.name);
+  if (!valid) co_return std::unexpected(valid.error());
+  const std::string action =
+      fmt::format("move the replica of volume {} on {}", operation.name, operation.options.source);
   co_return co_await RunAudited(cluster.metadata, action,
-                                ResizeVolume(cluster, spec.name, spec.size_bytes));
+                                MoveReplica(cluster, operation.name, operation.options));
 }
 
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,

@@ -3,11 +3,13 @@
 // The operations of admin/operations.h on a volume's existence, size, settings and content.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "admin/doubtful_copies.h"
 #include "admin/replica_discard.h"
+#include "admin/replica_move.h"
 #include "admin/settings_change.h"
 #include "controller/admin.h"
 
@@ -31,9 +33,17 @@ struct CreateVolumeSeriesOperation {
 Task<Result<std::vector<Result<VolumeLayout>>>> ExecuteOperation(
     ClusterAccess cluster, CreateVolumeSeriesOperation operation);
 
+// admin/replica_move.h has the contracts of these two.
+struct MoveReplicaOperation {
+  std::string name;
+  MoveOptions options;
+};
+Task<Result<Member>> ExecuteOperation(ClusterAccess cluster, MoveReplicaOperation operation);
+
 struct ResizeVolumeOperation {
   std::string name;
   uint64_t size_bytes = 0;
+  std::function<void(const std::string&)> on_move;  // Optional.
 };
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster, ResizeVolumeOperation operation);
 

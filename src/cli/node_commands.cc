@@ -89,9 +89,10 @@ std::string DescribeSelection(const NodeArguments& arguments, const NodeNames& n
 Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
   if (Status valid = CheckStoreSelection(arguments, names); !valid) return valid;
   const std::string& store_name = arguments.store_name;
-  Status started = store_name.empty() ? client.Run(StartDrain, names, arguments.is_forced)
-                                      : client.Run(StartStoreDrain, names.front(), store_name,
-                                                   arguments.is_forced);
+  Status started = store_name.empty()
+                       ? client.Execute(StartDrainOperation{names, arguments.is_forced})
+                       : client.Execute(StartStoreDrainOperation{names.front(), store_name,
+                                                                 arguments.is_forced});
   if (!started) return started;
   const auto get_progress = [&](ClusterAccess cluster, const NodeNames& node_names) {
     return store_name.empty() ? GetDrainProgress(cluster, node_names)
@@ -133,9 +134,10 @@ Status PrintChange(const Status& status, const NodeArguments& arguments, const N
 
 Status RunUndrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
   if (Status valid = CheckStoreSelection(arguments, names); !valid) return valid;
-  const Status status = arguments.store_name.empty()
-                            ? client.Run(CancelDrain, names)
-                            : client.Run(CancelStoreDrain, names.front(), arguments.store_name);
+  const Status status =
+      arguments.store_name.empty()
+          ? client.Execute(CancelDrainOperation{names})
+          : client.Execute(CancelStoreDrainOperation{names.front(), arguments.store_name});
   return PrintChange(status, arguments, names, "No longer draining");
 }
 

@@ -1,5 +1,6 @@
 #include "controller/topology.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <tuple>
@@ -61,6 +62,11 @@ Member Topology::ResolveAddress(Member member) const {
 VolumeLayout Topology::ResolveAddresses(VolumeLayout layout) const {
   for (Member& member : layout.members) member = ResolveAddress(member);
   return layout;
+}
+
+size_t Topology::CountStores(const std::string& node_name) const {
+  return std::ranges::count_if(
+      stores_, [&](const auto& entry) { return entry.second.node_name == node_name; });
 }
 
 size_t Topology::CountRacks(const VolumeLayout& layout) const {

@@ -50,6 +50,7 @@ class Topology {
   // Both substitute the registered addresses of the stores. The generation stays the same.
   Member ResolveAddress(Member member) const;
   VolumeLayout ResolveAddresses(VolumeLayout layout) const;
+  size_t CountStores(const std::string& node_name) const;
   size_t CountRacks(const VolumeLayout& layout) const;
 
  private:

@@ -139,29 +139,30 @@ Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
 // The placement may be older than a drain. A drain that starts after this sees the record.
 Task<Status> CheckNotDraining(KeyValueStore& metadata, const Topology& topology, Placer& placer,
                               const std::vector<Member>& members) {
-  // Two for each member: that of its node, and that of its store.
-  std::vector<Result<KeyValue>> entries(2 * members.size());
-  const auto get_key = [](const StoreLocation& location, size_t index) {
-    return index % 2 == 0 ? GetDrainingKey(location.node_name)
-                          : GetStoreDrainingKey(location.record.store.store_id);
-  };
-  const auto get_location = [&](size_t index) -> const StoreLocation& {
-    return *topology.FindStore(members[index / 2].store.store_id);
-  };
+  std::vector<std::pair<std::string, std::string>> keys_and_node_names;
+  for (const Member& member : members) {
+    const std::string& node_name = topology.FindStore(member.store.store_id)->node_name;
+    keys_and_node_names.emplace_back(GetDrainingKey(node_name), node_name);
+    if (topology.CountStores(node_name) == 1) continue;  // It drains only with its node.
+    keys_and_node_names.emplace_back(GetStoreDrainingKey(member.store.store_id), node_name);
+  }
+  std::vector<Result<KeyValue>> entries(keys_and_node_names.size());
   const IndexedTask read_key = [&](size_t index) {
-    return AssignResult(metadata.Get(get_key(get_location(index), index)), entries[index]);
+    return AssignResult(metadata.Get(keys_and_node_names[index].first), entries[index]);
   };
   co_await RunConcurrently(metadata.GetLoop(), entries.size(), entries.size(), read_key);
   Status status;
   for (size_t index = 0; index < entries.size(); ++index) {
     if (!entries[index]) co_return std::unexpected(entries[index].error());
     if (entries[index]->revision == 0) continue;
-    const std::string key = get_key(get_location(index), index);
+    const auto& [key, node_name] = keys_and_node_names[index];
     for (const auto& [store_id, location] : topology.GetStores()) {
-      if (get_key(location, index) == key) placer.ExcludeStore(store_id);
+      if (key == GetDrainingKey(location.node_name) || key == GetStoreDrainingKey(store_id)) {
+        placer.ExcludeStore(store_id);
+      }
     }
     status = MakeError(ErrorCode::kUnavailable, "{}node {} has begun to drain",
-                       index % 2 == 0 ? "" : "a store of ", get_location(index).node_name);
+                       key == GetDrainingKey(node_name) ? "" : "a store of ", node_name);
   }
   co_return status;
 }

@@ -52,7 +52,6 @@ BackgroundBudget::BackgroundBudget(std::optional<uint64_t> max_copy_bytes_per_se
 
 TimePoint BackgroundBudget::Reserve(TimePoint now, BackgroundWork work, uint64_t size_bytes) {
   using enum BackgroundWork;
-  if (work == kReplayRead) return now;
   const std::scoped_lock lock(mutex_);
   MeasureUsage(now, size_bytes);
   const bool is_urgent = work == kUrgentCopy || work == kUrgentRead;

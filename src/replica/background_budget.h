@@ -10,16 +10,8 @@
 namespace walbd {
 
 // A copy is a resync's batch at its target. A read is that batch at its source, or a scrub's batch.
-// Urgent work belongs to a volume that has no quorum until it is done. A replay is never
-// delayed by the budget, because one that is slower than its volume's writes ends in a resync.
-enum class BackgroundWork : uint8_t {
-  kCopy,
-  kRead,
-  kUrgentCopy,
-  kUrgentRead,
-  kReplayRead,
-  kLast = kReplayRead
-};
+// Urgent work belongs to a volume that has no quorum until it is done.
+enum class BackgroundWork : uint8_t { kCopy, kRead, kUrgentCopy, kUrgentRead, kLast = kUrgentRead };
 
 enum class LatencySignal : uint8_t {
   kStore,   // The time that clients' requests spend in this node. It is known at once.

@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint64_t kStoreInFlightBytes = 32 * kMiB;
 constexpr uint64_t kMinShardInFlightBytes = 8 * kMiB;
-constexpr uint64_t kMaxReplayBytes = 2 * kMiB;
 constexpr uint64_t kLargeBatchBlocks = 128;
 // Occupies a thread for about 100 µs, for which a client's request may have to wait.
 constexpr uint64_t kSmallBatchBlocks = 32;
@@ -69,8 +68,7 @@ Task<BackgroundScheduler::Permit> BackgroundScheduler::Acquire(BackgroundWork wo
                                                                const void* flow_id) {
   Queue& queue = queues_[std::to_underlying(work)];
   Waiter waiter(loop_, queue, flow_id);
-  co_await waiter.WaitForTurn(work == BackgroundWork::kReplayRead ? kMaxReplayBytes
-                                                                  : max_in_flight_bytes_);
+  co_await waiter.WaitForTurn(max_in_flight_bytes_);
   const TimePoint now = loop_.GetTime();
   co_await Sleep(loop_, budget_->Reserve(now, work, size_bytes) - now);
   queue.in_flight_bytes += size_bytes;
@@ -81,11 +79,6 @@ uint64_t BackgroundScheduler::GetBatchBlocks(BackgroundWork work) const {
   const bool is_limited =
       work != BackgroundWork::kUrgentCopy && budget_->GetBytesPerSecond(loop_.GetTime());
   return is_limited ? kSmallBatchBlocks : kLargeBatchBlocks;
-}
-
-bool BackgroundScheduler::IsBusy(BackgroundWork work) const {
-  const Queue& queue = queues_[std::to_underlying(work)];
-  return !queue.waiters.empty() || queue.in_flight_bytes > 0;
 }
 
 void BackgroundScheduler::RecordActivity(const VolumeActivity& activity) {

@@ -37,8 +37,6 @@ class BackgroundScheduler {
   Task<Permit> Acquire(BackgroundWork work, uint64_t size_bytes, const void* flow_id = nullptr);
   // Returns the size for the next batch of `work`.
   uint64_t GetBatchBlocks(BackgroundWork work) const;
-  // Whether a batch of `work` waits or is in flight.
-  bool IsBusy(BackgroundWork work) const;
 
   // Returns when a request that the loop is handling now may have arrived.
   TimePoint GetArrivalTime() const { return loop_.GetTime() - loop_.GetQueueingDelay(); }

@@ -167,14 +167,8 @@ Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request)
   const bool is_durable = co_await core_.WaitUntil(has_entry, kEntryTimeout);
   Result<std::vector<LogEntry>> entries;
   if (is_durable) {
-    // A returning node replays all of its volumes at once. Clients are served between the reads.
-    BackgroundScheduler& background = core_.context.GetBackground();
-    const uint32_t max_blocks =
-        background.IsBusy(BackgroundWork::kReplayRead) ? kMaxEntryBlocks : kMaxReadBlocks;
-    const BackgroundScheduler::Permit permit =
-        co_await background.Acquire(BackgroundWork::kReplayRead, max_blocks * kBlockSize);
     Future<Result<std::vector<LogEntry>>> read;
-    core_.log.ReadEntries(request.after_seq, max_blocks, read.MakeCallback());
+    core_.log.ReadEntries(request.after_seq, kMaxReadBlocks, read.MakeCallback());
     entries = co_await read;
   }
   if (!is_matched()) {

@@ -1,4 +1,4 @@
-#include "admin/replica_move.h"
+#include "admin/operations.h"
 #include "cli/cluster_command.h"
 #include "cli/volume/commands.h"
 
@@ -16,7 +16,7 @@ Status RunMove(ClusterClient& client, const MoveArguments& arguments) {
   if (arguments.timeout_seconds > 0) {
     options.timeout = std::chrono::seconds(arguments.timeout_seconds);
   }
-  const Result<Member> member = client.Run(MoveReplica, arguments.name, options);
+  const Result<Member> member = client.Execute(MoveReplicaOperation{arguments.name, options});
   if (!member) return std::unexpected(member.error());
   fmt::print("{} the replica of {} from {} to {}\n", options.waits ? "Moved" : "Moving",
              arguments.name, options.source, member->store.address);

@@ -76,7 +76,7 @@ Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
 Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
   const auto print_move = [](const std::string& text) { fmt::print(stderr, "{}\n", text); };
   return PrintChangedLayout(
-      client.Run(ResizeVolumeWithMoves, arguments.name, arguments.size_bytes, print_move),
+      client.Execute(ResizeVolumeOperation{arguments.name, arguments.size_bytes, print_move}),
       arguments, "Resized");
 }
 
