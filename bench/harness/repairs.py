@@ -1,6 +1,7 @@
 """The rows in which a resync, a drain or a scrub runs beside clients."""
 
 import json
+import shutil
 import signal
 import time
 from collections.abc import Callable, Sequence
@@ -114,6 +115,7 @@ def measure_scrub(context: Context, row: Row) -> Measurement:
         with start_stepped_load(context, replace(row, topology=topology)) as load:
             metrics, checks = measure_control(load), Measurement()
             load.finish(checks)
+        shutil.rmtree(load.cluster.directory)
         return metrics, checks
 
     control, _ = measure_with(scrub_bytes_per_second=0)
