@@ -65,6 +65,23 @@ worst volume's, in the second half of a run of 4 to 20 s.
 
 No write was paced in the second table. Its p99 includes the reads, some of which go to C while it is current.
 
+On real processes, these are single runs of `bench/run ROW --quick` on eight cores of a machine that was overloaded by compilers. No idle machine was available, and
+the controls' p99 of 11 to 49 ms hides any smaller effect. The first policy's binary is f941ddae, so it also has the earlier data path.
+
+| Row | First policy | Present |
+|---|--:|--:|
+| `tail-slow-10`, 200 volumes: p99 and the control's, ms | | 13.2, 12.8 |
+| `tail-slow-30`, 200 volumes | | 10.4, 11.3 |
+| `tail-slow-30`, 48 volumes | 75, 18 | 24, 49 |
+| `tail-slow-peak`: rate over the control's | 0.51 | 0.83 |
+| `tail-kill-peak`: longest stall and the control's, ms | 99, 45 | 36, 36 |
+| `tail-slow-in-turn`: p99 and the control's, ms | | **151**, 36 |
+| `tail-overload-writes`: rate over the peak | | 1.05 |
+| `overload`: worst window over the median | | **0.60** |
+
+`tail-brief-pause-node` gave no result, because its control was overloaded too. The stalls of up to 318 ms after a kill at peak probably were the third member's lag, which becomes
+the stall when another member fails. The first table shows the first policy letting that lag grow to hundreds of milliseconds. That cause was not confirmed on real processes.
+
 ### What failed on the way
 
 The recurring cause was a race for spare capacity. When the quorum is the shared bottleneck, any volume that is not paced takes what the others
@@ -89,8 +106,11 @@ leave. The total rate then stays where it was, and the member never gains.
 - A member between two thirds and about 83% of its peers' rate costs up to a fifth of the rate, and still falls behind slowly.
 - Gateways need wall clocks within about 50 ms of each other to keep a member current. With worse clocks, clients lose nothing.
 - With 60% reads at depth 8, the last measurement had one volume drifting at 90% (1,808 ms after 4 s). Its reads' wait makes its write queue look shallow.
-- Bulk volumes that have left the window replay 1 MiB at a time, while a streaming one keeps 4 MiB in flight. On equal, saturated links they
-  had not rejoined after 16 s. With a link half again as fast, they do within 8 s.
+- A replay fetches 1 MiB at a time, and reached 88% of a saturated link, just above the paced rate. One bulk volume with an equal member needed 45 s to rejoin, against 12 s
+  for smaller writes. It never did until the replay extended into the window: by two entries it rejoined at once, and by four or eight it left the window four more times.
+  Of four bulk volumes on equal links, three had not rejoined after 16 s, because the streaming one took the spare capacity. A pipelined replay is the next step.
+- When a member is left behind, the peers' journals, which the pacing has drained, absorb a burst of 1.6 times the median rate. The first policy had none, because it
+  followed a flusher of half the speed. `SlowFlusherTest` allows 1.7 for that case, and 1.3 otherwise.
 - **Nodes that are slow in turn.** A member counts toward commit only with the whole log. When the next node slows down, the quorum needs either that
   node or the previous one, which has seconds of backlog. No pacing that keeps F4 can prevent that backlog. Removing the stall needs commits that
   count a member with a gap in its log, and an attach that merges two logs.

@@ -18,6 +18,8 @@ using Phase = Attacher::Phase;
 constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
+// A replay extends into the window by this many entries, which may be sent twice.
+constexpr uint64_t kReplayLeadEntryCount = 2;
 constexpr uint64_t kLateMemberEntryCount = 16;
 // A member lags if it lacks an entry that committed this long ago, plus half the commit latency.
 // The lag becomes the clients' stall if another member fails.
@@ -425,7 +427,10 @@ void Replicator::SendCatchUp(MemberSession& member) {
     }
   }
   std::ranges::stable_sort(sources, std::greater(), get_known_seq);
-  CatchUpRequest request{.marks = marks_, .through_seq = window_.GetFirstSeq() - 1};
+  // The window moves during a replay, so one that ended at its edge would never reach it.
+  const uint64_t through_seq =
+      std::min(window_.GetFirstSeq() - 1 + kReplayLeadEntryCount, window_.GetCompletedSeq());
+  CatchUpRequest request{.marks = marks_, .through_seq = through_seq};
   for (const MemberSession* source : sources) {
     request.source_replica_ids.push_back(source->GetMember().replica_id);
   }

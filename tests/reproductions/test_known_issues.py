@@ -43,6 +43,8 @@ EXPECTED_FAILURES = [
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
     ("vm/qemu7_stops_reconnecting", 40, STRICT),
 ]
+# Its bug is fixed, and it runs as an ordinary test.
+SLOW_NODE_SCRIPT = "stress/slow_node_delays_writes"
 FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
 HAS_KERNEL_SUPPORT = {
     "store/delete_on_full_btrfs": "btrfs" in FILE_SYSTEMS,
@@ -113,6 +115,12 @@ def test_checksum_page_that_one_disk_missed_before_format_version_3_is_repaired(
     assert result.returncode == 0, result.stdout
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_f4_node_at_a_tenth_of_its_speed_does_not_delay_writes(request):
+    result = run_script(SLOW_NODE_SCRIPT, request.config.option.walbd)
+    assert result.returncode == 0, result.stdout
+
+
 def read_open_bugs():
     """Returns the text of each journal file whose bug is not fixed, by file name."""
     texts = {path.name: path.read_text() for path in REPOSITORY_ROOT.glob("journal/bugs/*.md")}
@@ -132,6 +140,6 @@ def test_readme_lists_no_fixed_bug():
 def test_table_lists_the_scripts_of_the_open_bugs():
     table_names = {name for name, _, _ in EXPECTED_FAILURES}
     paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
-    assert table_names == {f"{path.parent.name}/{path.stem}" for path in paths}
+    assert table_names | {SLOW_NODE_SCRIPT} == {f"{path.parent.name}/{path.stem}" for path in paths}
     journal_text = "".join(read_open_bugs().values())
     assert table_names == set(re.findall(r"tests/reproductions/(\w+/\w+)\.py", journal_text))

@@ -62,11 +62,11 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(SaturatedPacingTest, F4NearlyEqualMemberStaysCurrent) {
   const double unpaced_rate = cluster_.load.Measure(4s).requests_per_second;
-  cluster_.SetLinkPercent(kC, 92);
+  cluster_.SetLinkPercent(kC, 85);
   cluster_.scenario.RunFor(4s);
   const LoadReport report = cluster_.load.Measure(8s);
   EXPECT_LE(report.max_lagging_entry_count, GetParam().max_lagging_entry_count);
-  EXPECT_GT(report.requests_per_second, unpaced_rate * 0.85);
+  EXPECT_GT(report.requests_per_second, unpaced_rate * 0.8);
   EXPECT_GT(cluster_.scenario.GetEventCount("writer.paced"), 0);
   EXPECT_EQ(cluster_.scenario.GetEventCount("writer.member_left_window"), 0);
 }
@@ -85,6 +85,31 @@ TEST_P(SaturatedPacingTest, F4EqualMemberCatchesUpAfterAPause) {
   cluster_.scenario.GetNode(kC).Resume();
   cluster_.scenario.RunFor(9s);
   EXPECT_LE(cluster_.load.Measure(2s).max_lagging_entry_count, GetParam().max_lagging_entry_count);
+}
+
+// The parameter is the size of a write, in blocks.
+class RejoinPacingTest : public ::testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(RequestBlocks, RejoinPacingTest, ::testing::Values(1, 16, 256));
+
+TEST_P(RejoinPacingTest, F4EqualMemberRejoinsAtSaturationAfterLeavingTheWindow) {
+  PacingScenario cluster({.queue_depth = 4, .request_blocks = GetParam()});
+  Scenario& scenario = cluster.scenario;
+  const double unpaced_rate = cluster.load.Measure(2s).requests_per_second;
+  scenario.GetNode(kC).Pause();
+  scenario.WaitUntil("C leaves the window",
+                     [&] { return scenario.GetEventCount("writer.member_left_window") > 0; });
+  scenario.GetNode(kC).Resume();
+  const uint64_t max_lagging_entry_count = 100 / GetParam() + 8;
+  LoadReport report;
+  for (int count = 0; count < 20; ++count) {
+    report = cluster.load.Measure(3s);
+    EXPECT_GT(report.requests_per_second, unpaced_rate * 0.8);
+    if (report.max_lagging_entry_count <= max_lagging_entry_count) break;
+  }
+  EXPECT_LE(report.max_lagging_entry_count, max_lagging_entry_count);
+  EXPECT_EQ(scenario.GetEventCount("writer.member_left_window"), 1);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_started"), 0);
 }
 
 TEST(GradualPacingTest, F4RateDoesNotFollowAMemberThatSlowsDownGradually) {
@@ -127,7 +152,7 @@ TEST(FlusherPacingTest, F4MemberWithANearlyEqualFlusherStaysCurrent) {
                                  .disk = {.long_delay_probability = 0},
                                  .store = {.flusher_count = 4}}});
   for (const size_t node_index : {kA, kB, kC}) {
-    const Duration delay = node_index == kC ? 1080us : 1000us;
+    const Duration delay = node_index == kC ? 1170us : 1000us;
     scenario.GetNode(node_index).GetDisk().GetOptions().get_extra_delay =
         [delay](DiskOperation operation, uint64_t offset, uint64_t) {
           const bool is_beyond_journal = offset >= kHeaderRegionSize + kFlushedJournalSize;
@@ -136,7 +161,7 @@ TEST(FlusherPacingTest, F4MemberWithANearlyEqualFlusherStaysCurrent) {
   }
   load.Start(scenario);
   scenario.RunFor(12s);
-  // Without pacing, each replica would lack 800 entries by now.
+  // Without pacing, each replica would lack over 1,000 entries by now.
   EXPECT_LT(load.Measure(4s).max_lagging_entry_count, 300);
   EXPECT_EQ(scenario.GetEventCount("replica.resync_started"), 0);
   load.Stop();

@@ -118,6 +118,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.entries_resent",
       "writer.fenced",
       "writer.handed_over",
+      "writer.paced",
       "writer.read_beside_owner",
       "writer.read_hedged",
       "writer.refused",

@@ -72,12 +72,14 @@ TEST_P(SlowFlusherTest, F1RateDoesNotOscillateBesideASlowerFlusher) {
   std::vector<uint64_t> write_counts(40);
   std::ranges::generate(write_counts, [this] { return CountWrites(100ms); });
   SCOPED_TRACE(fmt::format("writes per 100 ms: {}", write_counts));
-  // When the writers leave a member behind, the peers' journals absorb one more burst.
   const uint64_t max_settled_count = std::ranges::max(std::span(write_counts).subspan(20));
   std::ranges::sort(write_counts);
   const uint64_t median = write_counts[write_counts.size() / 2];
   EXPECT_GT(write_counts.front(), median * 7 / 10);
   EXPECT_LT(max_settled_count, median * 13 / 10);
+  // When the writers leave a member behind, the peers' journals absorb one burst.
+  const bool is_left_behind = GetParam() >= 150;
+  EXPECT_LT(write_counts.back(), median * (is_left_behind ? 17 : 13) / 10);
   EXPECT_GT(scenario_.GetEventCount("store.throttled"), 0);
 }
 
