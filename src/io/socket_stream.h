@@ -34,7 +34,7 @@ struct SocketContext {
   BufferArena receive_arena;
   std::vector<Buffer> free_send_chunks;
   std::vector<SocketStream*> streams_to_flush;  // Null where a stream was destroyed.
-  SocketStream* receiving_stream = nullptr;  // Set while it exists and is in its OnReceive.
+  SocketStream* receiving_stream = nullptr;     // Set while it exists and is in its OnReceive.
 };
 
 // A Stream on a non-blocking socket. It makes at most one recv per iteration. The kernel holds no

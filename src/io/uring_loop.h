@@ -132,7 +132,7 @@ class UringLoop final : public EventLoop {
   PolledSourceSet polled_sources_;
   EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
-  TimePoint previous_start_time_;  // Of the previous iteration.
+  TimePoint previous_start_time_;            // Of the previous iteration.
   Duration previous_duration_{};
   Duration busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;
