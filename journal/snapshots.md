@@ -94,6 +94,30 @@ one failed read. The flusher now repeats the read 12 times, and for as long as t
 | `SnapshotTest` of the store | A power cut at every operation, space, 256 snapshots, damage |
 | `walbd_sim --snapshots`, and the scenarios of `snapshot_test.cc` | P9 from the clients' side, on every member, under all faults |
 
+Each patch in `tests/mutations/snapshots/` was applied alone. The random runs missed two of the four, which only other tests catch.
+
+| Deliberate bug | Of 100 seeds with `--snapshots` | Other tests that fail |
+|---|--:|---|
+| `skip-version-before-marker` | 40 | `CrashTest.P9*` |
+| `overwrite-before-checkpoint` | 0 | `CrashTest.P9*`, and the power cut at every operation |
+| `repair-from-later-write` | 0 | The scenario of a lagging replica's repair |
+| `resync-without-import` | 53 | Three scenarios |
+
+## Measurements
+
+Three nodes of `walbd dev up` on tmpfs, on a 32-core machine with a load average of about 60 from other work. One volume of 2 GiB, of
+which about half was written, took random 4 KiB writes at depth 64 for 2 s without and then with a new snapshot.
+
+| Run | Writes/s without | With | Ratio | p99 without, ms | With | `snapshot create`, ms | `snapshot delete`, ms |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 40,987 | 27,902 | 68% | 5.5 | 7.5 | 52 | 80 |
+| 2 | 28,798 | 21,873 | 76% | 5.6 | 8.5 | 84 | 55 |
+| 3 | 32,852 | 25,104 | 76% | 4.6 | 9.2 | 84 | 86 |
+
+The target is 70% of the rate at the same p99. These runs miss the p99, and are too short and too noisy to settle the rate. The times of the commands
+are those of the whole process, on an idle volume. The cost for a volume without snapshots, whose target is 3% of the instructions, was
+not measured: the machine has no instruction counter.
+
 ## What remains
 
 1. An NBD export. `ReadSnapshotFromMembers` needs no epoch, and gateways may send its request. `ListSnapshotChangesRequest` gives the
