@@ -76,3 +76,19 @@ during each 5 s run, which took 2.9 to 4.0 s. The machine was overloaded (load a
 |---|---|---|
 | No move | 11 to 14 ms | 30 to 46 ms |
 | Drain | 16 to 28 ms | 32 to 54 ms |
+
+## Placement by use
+
+| Failure | Design | Rejected |
+|---|---|---|
+| No command moved one replica | The command adds the learner, and the controller takes the other steps. Its errors are thus immediate. A controller drops a learner that it finds before the store has created it, so the command tries three times. | A request in the volume's record: one more state to restore and to expire. |
+| One disk could not be drained | A draining key for the store's id. `Topology` merges it into the store's mode, so no policy changed. | A key for the address, which would drain the disk that replaces it. |
+| A resize failed beside empty large stores | It plans a move for each replica that lacks room, and starts them only if all have a target. | |
+| Three overcommitted stores filled while three stayed empty | Above 60% allocated, the replica with the most data moves to a store that stays 10 points lower. | One score from reserved and allocated space: the moves of the two could undo each other. |
+| Steady creation and deletion postponed balancing for good | They postpone it for at most five delays in a row. | |
+| Nine simultaneous creations failed where ten fit (one of four simulated seeds) | In a nearly full cluster they take turns under an etcd lease. | Retries: creations that chose from one survey can leave the free space on two nodes. |
+
+The first version of the fourth row moved nothing in its test. It ignored the 27 MiB that each replica reserves besides its size, so a store with six volumes of 160 MiB in 984 MiB
+did not count as overcommitted, and filled up.
+
+Not done: balancing by load, device classes, and `fstrim` on a full store ([open](bugs/overcommit_full.md)).

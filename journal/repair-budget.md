@@ -41,3 +41,38 @@ Two mistakes, both found by scenarios:
   the interval between restarts doubles.
 - That long probe then delayed the short one by 3 s when a peer was paused. A waiting write now cancels it.
 
+## Results
+
+An idle 32-core AMD EPYC VM, tmpfs, 200 volumes, three alternating runs of
+`bench/run repair-resync repair-quorum-two --quick --duration 6 --warmup 4 --rate 30000`. The pause thus lasted 12 s, not 30. "Before" is d0d3f279, whose eight shards each
+copied at up to 400 MiB/s. "After" is 6012ad00, which also has the new pacing of writes for slow members, so the gain of the budget alone is not known.
+
+| | Before | After |
+|---|--:|--:|
+| Write p99 from the node's return until all replicas are current, ms | 8.3, 12.8, 11.5 | 5.0, 4.0, 3.1 |
+| The control's p99, ms | 1.0, 1.2, 2.0 | 5.4 (with 49 s of steal time), 1.1, 1.2 |
+| Their ratio; the target is 2 | 8.3, 11, 5.7 | 0.9, **3.5, 2.6** |
+| Write p99.9, ms | 12.8, 24.5, 19.5 | 21.5, 27.5, 9.2 |
+| Time until all replicas are current, s | 1.2, 1.2, 1.2 | 5.0, 6.2, 6.6 |
+| Outage of two volumes of 22 MiB beside 198 resyncs, s | 2.5, 2.5, 2.6 | cut off by the run's time limit |
+
+These are single runs on a machine that builds were loading:
+
+| Row | Result |
+|---|---|
+| `repair-quorum-two`, 22 MiB a volume | An outage of 0.54 s. The other 198 volumes took 23 s, and their longest write 27 ms. |
+| `repair-quorum-all --shrink 100`, 2 MiB a volume | An outage of 0.41 s, and a longest read of 16 ms. At this size the reference copy, 1.3 s, is mostly the polling of `status`. |
+| `repair-resync` with a control p99 of 105 ms | 30 s until all replicas were current, and a p99 of 700 ms. |
+
+`repair-drain` and `repair-scrub` have run only with `--shrink 20`, which shows that they work and nothing about speed. No row has run at its full size, at 90,000 writes/s, or on a disk.
+In the simulator, on disks of 200 MiB/s, the p99 stays within twice the control (`F6ResyncYieldsToTheClientsOfItsSources`).
+
+## What remains
+
+1. **The ratio is missed.** 1% of a 6 s resync is 60 ms, so its first moments can decide the p99. In them 200 replicas replay, flush, restart their logs and list blocks, and the budget covers none
+   of that. This is a guess: the next step is a plot of the worst latency in each 100 ms. Serving one replay read per loop iteration, of 256 KiB while others wait, was written in
+   "Move one replica, drain one store, and move data before a store fills" and taken out again, because there was no idle machine to measure it on.
+2. **Noise that the node does not cause lowers the rate too.** If a third of the intervals exceed 1.5 times the median interval's p99, the rate drifts to its minimum, and
+   the overloaded run above may have copied slowly for that reason. The allowed p99 should include the spread of the windows that were measured at the minimum rate.
+3. The constants are first guesses. None has been tuned on real processes, and the two signals have not been measured separately.
+4. The rate is not exported as a metric. On a node without clients, the first requests meet an unlimited copy.

@@ -41,7 +41,10 @@ def count_read_bytes(cluster: Cluster) -> int:
 
 
 def measure_during(load: SteppedLoad, action: Callable[[], None]) -> dict[str, float]:
-    """Returns the clients' metrics for as long as `action` runs, and its duration."""
+    """Returns the clients' metrics for as long as `action` runs, and its duration.
+
+    The background rate is a lower bound: the stores' reads less all of the clients' reads.
+    """
     rate = load.load.with_write_rate(load.context.write_rate or WRITE_RATE).rate
     read_bytes = count_read_bytes(load.cluster)
     load.generator.start_step(rate, 0, 3600)
@@ -53,7 +56,7 @@ def measure_during(load: SteppedLoad, action: Callable[[], None]) -> dict[str, f
     report = load.generator.wait_for_step_report()
     read_bytes = count_read_bytes(load.cluster) - read_bytes - report["reads"]["count"] * BLOCK_SIZE
     return {**extract_metrics(report), "seconds": seconds,
-            "background_mib_per_second": max(0, read_bytes) / MIB / seconds}
+            "min_background_mib_per_second": max(0, read_bytes) / MIB / seconds}
 
 
 def measure_control(load: SteppedLoad) -> dict[str, float]:

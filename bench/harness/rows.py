@@ -30,8 +30,7 @@ FOUR_NODES = replace(REPAIR_HOSTS, node_count=4,
                      settings=(("controller", "rebalance_delay_seconds", 3600),))
 RESYNCED_VOLUMES = Load(volume_count=200, volume_mib=88)
 REPAIR_LATENCY = (Target("p99_over_control", maximum=2), Target("write_p99_ms"),
-                  Target("control_p99_ms"), Target("write_p99.9_ms"), Target("control_p99.9_ms"),
-                  Target("background_mib_per_second"))
+                  Target("control_p99_ms"), Target("write_p99.9_ms"), Target("control_p99.9_ms"))
 
 SINGLE_NODE = Topology(gateway_count=0, is_encrypted=True)
 # A node serves a third of the fleet load's reads: 10 for every 70 writes.
@@ -185,7 +184,8 @@ ROWS = (
     Row("repair-drain", "Fleet load during a drain", repairs.measure_drain,
         (*REPAIR_LATENCY, Target("seconds")), FLEET_LOAD, FOUR_NODES, size_divisor=2),
     Row("repair-scrub", "Fleet load during a scrub without a pause", repairs.measure_scrub,
-        REPAIR_LATENCY, FLEET_LOAD, REPAIR_HOSTS, size_divisor=2),
+        (*REPAIR_LATENCY, Target("min_background_mib_per_second")), FLEET_LOAD, REPAIR_HOSTS,
+        size_divisor=2),
     Row("repair-quorum-two", "Two of 200 resyncing volumes lose their quorum",
         repairs.measure_outage_of_few,
         (Target("outage_seconds", maximum=1), Target("others_max_latency_seconds"),
