@@ -13,7 +13,7 @@ GetStatusReply MergeShardReplies(const GetStatusRequest& /*request*/,
                                  std::vector<GetStatusReply> replies) {
   GetStatusReply merged = std::move(replies.front());
   for (GetStatusReply& reply : replies | std::views::drop(1)) {
-    AddShardStatistics(merged.statistics, reply.statistics);
+    AddShardStatistics(reply.statistics, merged.statistics);
     std::ranges::move(reply.replicas, std::back_inserter(merged.replicas));
     merged.recent_blocks_per_second += reply.recent_blocks_per_second;
     // A device that hangs for one shard does not complete its writes.
@@ -33,7 +33,7 @@ StoreActivity MergeShardReplies(const GetActivityRequest& request,
   StoreActivity merged = std::move(replies.front());
   for (StoreActivity& reply : replies | std::views::drop(1)) {
     merged.thread_busy_ns = std::max(merged.thread_busy_ns, reply.thread_busy_ns);
-    AddShardStatistics(merged.statistics, reply.statistics);
+    AddShardStatistics(reply.statistics, merged.statistics);
     merged.journal_write_latency += reply.journal_write_latency;
     merged.client_reads += reply.client_reads;
     std::ranges::move(reply.volumes, std::back_inserter(merged.volumes));

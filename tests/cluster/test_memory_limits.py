@@ -139,6 +139,43 @@ def test_large_writes_after_small_ones_stay_within_the_node_budget(new_cluster, 
     cluster.start("node2")
 
 
+@pytest.mark.root
+def test_full_journals_of_all_shards_stay_within_the_node_budget(new_cluster, create_volume,
+                                                                 directory, resources):
+    """Each load has a new volume in every shard, so a full file system stops all flushers."""
+    cluster, journal_size, shard_count = new_cluster, 1024 * MIB, 8
+    cluster.configure(volatile_cache=False)
+    mount_point = resources.enter_context(mount_tmpfs(directory / "node0", journal_size + 192 * MIB))
+    with cluster.edit_config("node0") as config:
+        config["node"]["stores"][0].update(path=str(mount_point / "store.img"),
+                                           journal_size=journal_size)
+    cluster.start_all()
+    # A machine with few cores has fewer threads, and new replicas go to one shard of each.
+    thread_count = sum(path.read_text().startswith("store0")
+                       for path in Path(f"/proc/{cluster.get_pid('node0')}/task").glob("*/comm"))
+    full_size = 0.85 * journal_size * thread_count / shard_count
+    loads = [(write_size, [create_volume(f"volume{write_size}-{index}", 4 * MIB).get_uri()
+                           for index in range(shard_count)])
+             for write_size in [BLOCK_SIZE, 32 * BLOCK_SIZE]]
+    cluster.stop("node2")  # Each write waits for node0.
+    for write_size, uris in loads:
+        fill_file_system(mount_point / "filler")
+        end_size = cluster.get_statistic("node0", "journal_written_bytes") + full_size
+        load = start_child([cluster.executable, "bench", *(f"--uri={uri}" for uri in uris),
+                            "--overwrite", "--block-size", write_size, "--duration", 600,
+                            "--threads", 1, "--poll-us", 0, "--quiet"])
+        try:
+            cluster.wait_until(lambda: cluster.get_statistic("node0", "journal_written_bytes")
+                               > end_size, "the journals of node0 are full", 0.2)
+            # The budget is 2.25 GiB for the default journal. VmHWM would count the mapped file too.
+            assert get_memory_bytes(cluster, "node0") < journal_size * 2.25 / 2
+        finally:
+            (mount_point / "filler").unlink()
+            stop_child(load)
+        cluster.wait_until_flushed("node0")
+    cluster.start("node2")
+
+
 @pytest.mark.cluster_options(volatile_cache=False)
 def test_unread_replies_to_small_reads_pin_no_receive_buffers(cluster, volume):
     client = RawNbdClient(connect_to_gateway(cluster), volume.name)
