@@ -145,7 +145,8 @@ def test_full_journals_of_all_shards_stay_within_the_node_budget(new_cluster, cr
     """Each load has a new volume in every shard, so a full file system stops all flushers."""
     cluster, journal_size, shard_count = new_cluster, 1024 * MIB, 8
     cluster.configure(volatile_cache=False)
-    mount_point = resources.enter_context(mount_tmpfs(directory / "node0", journal_size + 192 * MIB))
+    file_system_size = journal_size + 192 * MIB
+    mount_point = resources.enter_context(mount_tmpfs(directory / "node0", file_system_size))
     with cluster.edit_config("node0") as config:
         config["node"]["stores"][0].update(path=str(mount_point / "store.img"),
                                            journal_size=journal_size)
