@@ -106,7 +106,7 @@ leave. The total rate then stays where it was, and the member never gains.
 - A member between two thirds and about 83% of its peers' rate costs up to a fifth of the rate, and still falls behind slowly.
 - Gateways need wall clocks within about 50 ms of each other to keep a member current. With worse clocks, clients lose nothing.
 - With 60% reads at depth 8, the last measurement had one volume drifting at 90% (1,808 ms after 4 s). Its reads' wait makes its write queue look shallow.
-- A replay fetches 1 MiB at a time, and reached 88% of a saturated link, just above the paced rate. One bulk volume with an equal member needed 45 s to rejoin, against 12 s
+- A replay fetches 1 MiB at a time, and reached 88% of a saturated link, just above the paced rate. One bulk volume with an equal member needed 45 s to rejoin (over 60 s when pacing began later), against 12 s
   for smaller writes. It never did until the replay extended into the window: by two entries it rejoined at once, and by four or eight it left the window four more times.
   Of four bulk volumes on equal links, three had not rejoined after 16 s, because the streaming one took the spare capacity. A pipelined replay is the next step.
 - When a member is left behind, the peers' journals, which the pacing has drained, absorb a burst of 1.6 times the median rate. The first policy had none, because it
