@@ -115,8 +115,20 @@ The idle measurement above, repeated later:
 | Eight shards, fixed threads | 112/111 | 4.5/4.5 |
 | Eight shards, shared threads | 46/54 | 4.1/4.4 |
 
-The CPU times show that the twofold difference above was largely the machine's load. The switch is off, because a packed thread queues requests and its
-p99 was not measured. The next step is `hosts-p99`, `hosts-25k` and `node-p99` with both settings. If it wins, `LoopRunner` and the switch can go.
+The CPU times suggest that the twofold difference above was largely the machine's load.
+
+`node-p99 --rate 150000 --quick` for 3 s, alternating on a 32-core EPYC with 1 to 44 s of vCPU wait a run. The journal did not wrap often enough for the runs to count.
+
+| | Fixed threads | Shared threads |
+|---|--:|--:|
+| p50, ms | 0.094/0.109/0.104 | 0.076/0.082/0.050 |
+| p99.5, ms | 1.01/1.02/0.81 | 1.04/0.68/0.79 |
+| p99.9, ms | 1.74/1.99/1.78 | 4.29/1.35/1.40 |
+| Cores | 5.8/6.0/5.9 | 6.0/6.0/6.0 |
+
+At that rate both use all six cores, and neither is clearly better. The switch is off, because a packed thread queues requests, and the rates at which it
+packs were not measured: the runs of `hosts-p99` exceeded their time limit. The next step is `hosts-p99` and `hosts-25k` with both settings. If it
+wins, `LoopRunner` and the switch can go.
 
 ## Left
 
