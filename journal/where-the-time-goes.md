@@ -59,3 +59,8 @@ The last tenth had no more data than the others, and their journal writes took 1
 
 The limit's first run failed on 92 hosts, because `nbdkit` was not running on one node, and the recorder reported only a broken pipe. It now reports the
 load generator's error. The table has the second run, in which one or two hosts started some steps late.
+
+## 372 nodes at 28540e1, with shards and the write pacer
+
+**Question.** Do the new pacer and background budget keep three current replicas on saturated, uneven machines, and have fewer marks moved the point at which the
+nodes saturate? The run is the same as above, on other machines.
