@@ -82,6 +82,15 @@ replica write is missed.
 One volume did not get faster. Against one node alone, at depth 256 on a busy machine, it gave 209/193/128/196 thousand writes/s on one core.
 Commit f941ddae gave 118/112 when its pool stayed on one thread, and 215/254 on three.
 
+**The full cluster's rate at a p99 of 1 ms fell.** Against release 0.3, [28540e1e](../docs/performance.md#the-fleet-load) has 1.9 times the rate in `node-p99`, 0.56 times in `hosts-p99`, and no
+gain on a loop device. The suspected cause of the second is that 24 shard threads each sleep about once a write, where the earlier stores polled.
+
+### Faults with the default shards
+
+Four nodes with eight shards and `--volatile-cache` ran `check_deployment.py` on 12 volumes, beside a checked load on 24 more. Every few seconds one, two or all nodes were killed, one was paused or
+stopped, or a gateway was killed or restarted in place. Two runs of 110 s at 28540e1e, with 50 faults and some moves between shards, had no violation and identical replicas. A cluster of release 0.3 was
+also upgraded under a checked load, split its stores and lost its power, with the same result. A model that wrote none of the code ran both.
+
 ### Idle cost
 
 A client thread needs one connection for each shard in which it has a session. With one volume a host, as in the fleet load, that is one connection

@@ -34,6 +34,8 @@ One run at 7027e71 took 24.5 minutes, with the optimized build mostly in ccache 
 | `threads` | 65 |
 | `lint` and `fuzz`, beside `cluster` and `known-issues` | 233 and 122 |
 
+With the simulated sanitizer tests in the background, the new stage `shards` and the tests of shards, pacing and snapshots, 28540e1 took 26.6 minutes, beside another sanitizer run.
+
 Most cores are idle in the second half of `known-issues`, whose two `virsh` tests run one after the other.
 
 ## What failed

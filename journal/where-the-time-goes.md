@@ -64,3 +64,26 @@ load generator's error. The table has the second run, in which one or two hosts 
 
 **Question.** Do the new pacer and background budget keep three current replicas on saturated, uneven machines, and have fewer marks moved the point at which the
 nodes saturate? The run is the same as above, on other machines.
+Their least round trip was 3 ms instead of 2, and their limit is 11% lower. Each store had two shards on its one core, so the run cannot show what threads gain.
+22.3 million blocks were checked, with no mismatch, error or reconnect.
+
+| Phase | Half, 90% and the last host done, s | The limit, s | Until 90%, nodes: computing, sending, disk, idle, stolen | The same, hosts | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Attach | 1.9, 2.2, 4.1 | 0.6, 0.7, 1.6 | 7%, 36%, 1%, 47%, 9% | 14%, 34%, 0%, 38%, 14% | Slower machines: 17% stolen against 9% |
+| Write sequentially | 21.8, 22.7, 31.2 | 17.2, 17.7, 17.8 | 6%, 54%, 1%, 15%, 24% | 9%, 47%, 0%, 27%, 18% | Slower machines: 25% stolen against 17% |
+| **33,617 random writes a host, with 30% reads** | **13.1, 14.0, 15.0** | **5.6, 6.0, 8.7** | 6%, 61%, 0%, 0%, 32% | 9%, 54%, 0%, 8%, 28% | Almost no tail: all wait for the nodes |
+| Read everything back | 3.4, 4.0, 7.5 | not measured | 5%, 36%, 0%, 47%, 11% | 7%, 34%, 0%, 47%, 12% | Slower machines: 23% stolen against 12% |
+
+| Offered writes/s | Completed | Median host's write: typical, slowest 1% | Worst host's slowest 1% | The limit, median host | Nodes idle; at the limit | Journal write |
+|--:|--:|--:|--:|--:|--:|--:|
+| 43,400 | 43,447 | 3.4 ms, 14 ms | 0.25 s | 1.8 ms, 13 ms | 48%; 76% | 0.8 ms |
+| 173,600 | 172,921 | 50 ms, 199 ms | 6.7 s | 2.8 ms, 81 ms | 7%; 43% | 4.8 ms |
+| 347,200 | 302,669 | 173 ms, 9.3 s | 11.9 s | 33 ms, 3.2 s | 2%; 14% | 14 ms |
+| Closed loop, depth 8 | **317,984** | 526 ms, 1.7 s | 2.1 s | **746,900 writes/s**; 201 ms, 0.7 s | 1%; 2% | 19 ms |
+| 1,736,000 | 327,843 | 6.7 s, 16 s | 16.3 s | | 1% | 18 ms |
+
+- **The peak got worse: 2.3 times the limit's time, against 1.9.** The stores throttled for 81% of the closed loop, against 69%. The cause is not isolated. The candidates are the
+  flusher's shorter steps and smaller window on a saturated core, journals of half the size, and the pacer. One node on one core, with each of them reverted, can decide that.
+- **More replicas stay current, but not all.** At most 2,792 volumes were degraded, against 9,064, and all were current within 35 s of the last such peak.
+- **Quiet volumes gained little.** The lowest rate took 2.0 times the limit's segments, against 2.3, and the nodes saturate at the same rate.
+- While the limit's load saturated the same machines, `status` counted up to six nodes as down, and 14 idle volumes as unavailable.
