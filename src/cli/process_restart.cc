@@ -2,14 +2,17 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <spawn.h>
 #include <sys/auxv.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
@@ -42,6 +45,33 @@ std::vector<char*> MakeArgumentPointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
+std::vector<int> ListDescriptorsWithoutCloseOnExec() {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    int descriptor = -1;
+    if (absl::SimpleAtoi(entry.path().filename().native(), &descriptor) &&
+        ::fcntl(descriptor, F_GETFD) == 0) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no other thread uses the environment yet.
+Result<std::optional<std::vector<SavedConnection>>> TakeSavedConnections() {
+  const char* value = std::getenv(kSavedConnectionsVariable);
+  if (value == nullptr) return std::nullopt;
+  int descriptor = -1;
+  if (!absl::SimpleAtoi(value, &descriptor) || descriptor <= STDERR_FILENO) {
+    return MakeError(ErrorCode::kInvalidArgument, "${} is '{}', expected a file descriptor",
+                     kSavedConnectionsVariable, value);
+  }
+  ::unsetenv(kSavedConnectionsVariable);
+  return ReadSavedConnections(FileDescriptor(descriptor));
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
 }  // namespace
 
 Task<Status> CheckNextExecutable(UringLoop& loop) {
@@ -71,8 +101,12 @@ Task<Status> CheckNextExecutable(UringLoop& loop) {
   co_return MakeError(ErrorCode::kInvalidArgument, "{} has failed", command);
 }
 
-Error ExecuteNextExecutable(std::span<const SavedConnection> connections) {
+Error ExecuteNextExecutable(std::span<const SavedConnection> connections,
+                            std::span<const int> launcher_descriptors) {
   std::vector<std::string> arguments = ReadOwnArguments();
+  // Libraries open some descriptors without the flag. Linux has this call since 5.11.
+  ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
+  for (const int descriptor : launcher_descriptors) ::fcntl(descriptor, F_SETFD, 0);
   const Result<FileDescriptor> file = WriteSavedConnections(connections);
   if (!file) return file.error();
   std::vector<std::string> variables = {
@@ -85,18 +119,10 @@ Error ExecuteNextExecutable(std::span<const SavedConnection> connections) {
   return MakeSystemError(errno, fmt::format("cannot execute '{}'", GetStartPath())).error();
 }
 
-// NOLINTBEGIN(concurrency-mt-unsafe): no other thread uses the environment yet.
-Result<std::optional<std::vector<SavedConnection>>> TakeSavedConnections() {
-  const char* value = std::getenv(kSavedConnectionsVariable);
-  if (value == nullptr) return std::nullopt;
-  int descriptor = -1;
-  if (!absl::SimpleAtoi(value, &descriptor) || descriptor <= STDERR_FILENO) {
-    return MakeError(ErrorCode::kInvalidArgument, "${} is '{}', expected a file descriptor",
-                     kSavedConnectionsVariable, value);
-  }
-  ::unsetenv(kSavedConnectionsVariable);
-  return ReadSavedConnections(FileDescriptor(descriptor));
+Result<InheritedState> TakeInheritedState() {
+  auto saved_connections = TakeSavedConnections();  // It sets FD_CLOEXEC on their descriptors.
+  if (!saved_connections) return std::unexpected(std::move(saved_connections.error()));
+  return InheritedState{std::move(*saved_connections), ListDescriptorsWithoutCloseOnExec()};
 }
-// NOLINTEND(concurrency-mt-unsafe)
 
 }  // namespace walbd

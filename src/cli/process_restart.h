@@ -18,11 +18,20 @@ namespace walbd {
 // unless it exits with status 0.
 Task<Status> CheckNextExecutable(UringLoop& loop);
 
-// Returns only if it fails.
-Error ExecuteNextExecutable(std::span<const SavedConnection> connections);
+// What an executable has received through the exec that started it.
+struct InheritedState {
+  // Absent unless ExecuteNextExecutable has started it.
+  std::optional<std::vector<SavedConnection>> saved_connections;
+  // The other open file descriptors. They belong to the process's launcher, and may hold its locks.
+  std::vector<int> launcher_descriptors;
+};
 
-// Returns the connections of the ExecuteNextExecutable that has started this executable, or nothing
-// if none has. It must be called before the process has a second thread.
-Result<std::optional<std::vector<SavedConnection>>> TakeSavedConnections();
+// It must be called before the process has a second thread.
+Result<InheritedState> TakeInheritedState();
+
+// Closes every file descriptor above the standard streams, except `launcher_descriptors` and those
+// of `connections`. Returns only if it fails.
+Error ExecuteNextExecutable(std::span<const SavedConnection> connections,
+                            std::span<const int> launcher_descriptors);
 
 }  // namespace walbd

@@ -42,11 +42,11 @@ class NodeService final : public Service {
 class GatewayService final : public Service {
  public:
   GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series,
-                 std::optional<std::vector<SavedConnection>> saved_connections)
+                 InheritedState inherited)
       : client_(client),
         options_(std::move(options)),
         exports_volume_series_(exports_volume_series),
-        saved_connections_(std::move(saved_connections)),
+        inherited_(std::move(inherited)),
         access_agent_(client, options_) {
     const PeerIdentity identity = tls::GetProcessCredentials()->GetIdentity();
     options_.is_confined = identity.is_confined;
@@ -56,8 +56,9 @@ class GatewayService final : public Service {
   Task<Status> Start() override {
     const Status admitted = co_await access_agent_.Start();
     if (!admitted) co_return admitted;
-    Task<Result<std::unique_ptr<Gateway>>> starting = Gateway::Start(
-        client_.GetLoop(), client_.GetAccess().metadata, options_, std::move(saved_connections_));
+    Task<Result<std::unique_ptr<Gateway>>> starting =
+        Gateway::Start(client_.GetLoop(), client_.GetAccess().metadata, options_,
+                       std::move(inherited_.saved_connections));
     Result<std::unique_ptr<Gateway>> gateway = co_await std::move(starting);
     if (!gateway) co_return std::unexpected(gateway.error());
     gateway_ = std::move(*gateway);
@@ -78,7 +79,7 @@ class GatewayService final : public Service {
     }
     spdlog::info("gateway {}: restarting", options_.name);
     const std::vector<SavedConnection> connections = co_await gateway_->SaveConnections();
-    co_return std::unexpected(ExecuteNextExecutable(connections));
+    co_return std::unexpected(ExecuteNextExecutable(connections, inherited_.launcher_descriptors));
   }
 
   void AddMetrics(LoopSampler& sampler) const override {
@@ -89,7 +90,7 @@ class GatewayService final : public Service {
   ClusterClient& client_;
   GatewayOptions options_;
   bool exports_volume_series_;
-  std::optional<std::vector<SavedConnection>> saved_connections_;  // Until Start.
+  InheritedState inherited_;  // Start takes its connections.
   GatewayAccessAgent access_agent_;
   std::unique_ptr<Gateway> gateway_;
 };
@@ -187,13 +188,13 @@ Status CheckGateway(const Config& config, const GatewayOptions& options) {
 Status RunGateway(const Config& config, bool only_checks) {
   if (!config.gateway) return MakeMissingSectionError(config, "gateway");
   if (only_checks) return CheckGateway(config, *config.gateway);
-  auto saved_connections = TakeSavedConnections();
-  if (!saved_connections) return std::unexpected(saved_connections.error());
+  Result<InheritedState> inherited = TakeInheritedState();
+  if (!inherited) return std::unexpected(inherited.error());
   return RunServer(Role::kGateway, config.gateway->name, config, config.metrics.gateway_address,
                    [&](ClusterClient& client) {
                      return std::make_unique<GatewayService>(client, *config.gateway,
                                                              config.metrics.exports_volume_series,
-                                                             std::move(*saved_connections));
+                                                             std::move(*inherited));
                    });
 }
 

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <climits>
 
 #include "base/codec.h"
 #include "io/system_error.h"
@@ -31,8 +30,6 @@ bool TransferWholeFile(auto transfer, const FileDescriptor& file, std::span<uint
 }  // namespace
 
 Result<FileDescriptor> WriteSavedConnections(std::span<const SavedConnection> connections) {
-  // Libraries open some descriptors without the flag. Linux has this call since 5.11.
-  ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
   DescriptorNumbers numbers;
   for (const SavedConnection& connection : connections) {
     numbers.emplace_back();

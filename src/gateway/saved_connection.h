@@ -40,7 +40,7 @@ struct SavedConnection {
 };
 
 // Returns a file in memory that describes `connections`. It and their descriptors stay open across
-// an exec, and no others above the standard streams do.
+// an exec.
 Result<FileDescriptor> WriteSavedConnections(std::span<const SavedConnection> connections);
 
 // Takes the descriptors that `file`, a result of WriteSavedConnections, lists.

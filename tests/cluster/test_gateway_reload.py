@@ -103,6 +103,12 @@ def test_reloads_leak_no_file_descriptor(cluster, volume):
     assert min([count_descriptors_after_reload() for _ in range(8)][4:]) < first_count + 4
 
 
+def test_dev_stop_ends_a_reloaded_gateway(cluster):
+    for _ in range(2):
+        reload_gateway(cluster)
+    cluster.stop("gateway0")
+
+
 @pytest.mark.cluster_options(gateways=2)
 def test_r12_connection_closes_if_another_session_came_between(cluster, volume):
     client = RawNbdClient(connect_to_gateway(cluster), volume.name)
