@@ -14,7 +14,6 @@ namespace {
 struct AttachmentArguments {
   std::string volume_name;
   CreateAttachmentCommand attachment;
-  bool prints_json = false;
 };
 
 std::string FormatNamedExport(const VolumeLayout& layout, const std::string& name,
@@ -34,7 +33,7 @@ Status RunCreateAttachment(ClusterClient& client, const AttachmentArguments& arg
   const VolumeLayout& layout = *created;
   const std::string export_name =
       FormatNamedExport(layout, attachment.name, attachment.is_read_only);
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"volume", layout.name},
                {"name", attachment.name},
                {"gateway", attachment.gateway_name},
@@ -51,7 +50,7 @@ Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arg
   const std::string& name = arguments.attachment.name;
   Status deleted = client.Execute(DeleteAttachmentOperation{arguments.volume_name, name});
   if (!deleted) return deleted;
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"volume", arguments.volume_name}, {"name", name}});
   } else {
     fmt::print("Volume {} has no attachment {}\n", arguments.volume_name, name);
@@ -94,7 +93,7 @@ Status RunListAttachments(ClusterClient& client, const AttachmentArguments& argu
                       holder.is_read_only ? "read-only" : "writable", export_name});
     }
   }
-  arguments.prints_json ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
+  IsJsonOutput() ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
   return {};
 }
 
@@ -118,7 +117,6 @@ void AddAttachmentCommands(CommandLine& command_line) {
     if (command != &list) {
       AddNameOption(*command, "NAME", attachment.name, "attachment", "Attachment name")->required();
     }
-    AddJsonFlag(*command, arguments->prints_json);
   }
   create.add_option("--gateway", attachment.gateway_name, "The gateway that serves the client")
       ->type_name("GATEWAY")

@@ -21,7 +21,6 @@ namespace {
 struct CatalogArguments {
   RebuildOptions options;
   std::string path;  // Of a backup.
-  bool prints_json = false;
 };
 
 std::string DescribeOutcome(const UnrecordedVolume& volume) {
@@ -110,7 +109,7 @@ Status RunRebuild(const Config& config, const CatalogArguments& arguments) {
   const RebuildOptions& options = arguments.options;
   const Result<RebuildReport> report = (*client)->Run(RebuildCatalog, options);
   if (!report) return std::unexpected(report.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson(FormatVolumesAsJson(report->volumes));
   } else {
     PrintVolumes(report->volumes, options);
@@ -149,8 +148,9 @@ Status RunBackup(ClusterClient& client, const CatalogArguments& arguments) {
   if (!backup) return std::unexpected(backup.error());
   Status written = WriteDurableFile(arguments.path, EncodeCatalogBackup(*backup));
   if (written) {
-    fmt::print("Wrote the catalog, with {} volumes, to {}\n", backup->CountVolumes(),
-               arguments.path);
+    PrintResult({{"path", arguments.path}, {"volume_count", backup->CountVolumes()}},
+                fmt::format("Wrote the catalog, with {} volumes, to {}\n", backup->CountVolumes(),
+                            arguments.path));
   }
   return written;
 }
@@ -203,7 +203,6 @@ void AddCatalogCommands(CommandLine& command_line) {
   rebuild.add_option_function<std::vector<std::string>>(
       "ID", parse_ids, "Restore only these volumes, even if they would be skipped");
   rebuild.add_flag("--dry-run", arguments->options.is_dry_run, "Restore no volume record");
-  AddJsonFlag(rebuild, arguments->prints_json);
   command_line.SetConfiguredAction(
       rebuild, [arguments](const Config& config) { return RunRebuild(config, *arguments); });
 
@@ -217,6 +216,7 @@ void AddCatalogCommands(CommandLine& command_line) {
     command->add_option("FILE", arguments->path, "Backup file")->required();
   }
   for (CLI::App* command : {&rebuild, &restore}) {
+    command_line.UseGenericExitStatus(*command);
     command->add_flag("--ignore-absent-stores", arguments->options.ignores_absent_stores,
                       "Give up the absent stores: confirm the catalog without them, and restore "
                       "the volumes that have a quorum");

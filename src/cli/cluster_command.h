@@ -37,13 +37,9 @@ inline CLI::Option* AddNameOption(CLI::App& command, const std::string& option_n
       });
 }
 
-inline void AddJsonFlag(CLI::App& command, bool& prints_json) {
-  command.add_flag("--json", prints_json, "Print JSON");
-}
-
 // Prints `value` as JSON, or as the text that `format_text(value)` returns.
-void PrintValue(const auto& value, bool prints_json, auto format_text) {
-  if (!prints_json) {
+void PrintValue(const auto& value, auto format_text) {
+  if (!IsJsonOutput()) {
     fmt::print("{}", format_text(value));
   } else if constexpr (requires { PrintJson(value); }) {
     PrintJson(value);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <map>
 #include <memory>
@@ -12,8 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "admin/error_contract.h"
 #include "cli/suggestion.h"
-#include "config/files.h"
 
 namespace walbd {
 namespace {
@@ -72,6 +73,19 @@ void AddCommonValidators(CLI::App& command, const std::vector<const char*>& word
   for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand, words);
 }
 
+// The parser may fail before it reaches the flag.
+bool HasJsonWord(const std::vector<const char*>& words) {
+  const auto end = std::ranges::find(words, std::string_view("--"));
+  return std::find(words.begin(), end, std::string_view("--json")) != end;
+}
+
+// Returns `exit_status`.
+int PrintJsonError(std::string_view code, const std::string& message, int exit_status) {
+  const Json json = {{"error", {{"code", code}, {"message", message}}}};
+  std::fputs((FormatJson(json) + "\n").c_str(), stderr);
+  return exit_status;
+}
+
 }  // namespace
 
 void SetUsageCheck(CLI::App& command, std::function<Status()> check) {
@@ -115,18 +129,16 @@ CommandLine::CommandLine() : root_("Replicated block storage for virtual machine
   root_.formatter(std::make_shared<HelpFormatter>());
   root_.set_version_flag("--version", "walbd " WALBD_VERSION);
   root_.require_subcommand(0, 1);
-  root_.failure_message([](const CLI::App* root, const CLI::Error& error) {
-    const bool is_unexpected = dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr;
-    return fmt::format("walbd: {}\nRun with --help for usage.\n",
-                       is_unexpected ? DescribeUnexpectedArgument(*root) : error.what());
-  });
   AddConfigOption(root_);
 }
 
 void CommandLine::SetAction(CLI::App& command, std::function<Status()> action) {
+  command.add_flag_callback("--json", SelectJsonOutput, "Print the result or the error as JSON");
   // A parent's callback runs after that of its selected subcommand.
-  command.callback([this, action = std::move(action)] {
-    if (!selected_action_) selected_action_ = action;
+  command.callback([this, &command, action = std::move(action)] {
+    if (selected_action_) return;
+    selected_action_ = action;
+    selected_command_ = &command;
   });
 }
 
@@ -174,26 +186,38 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
   try {
     root_.parse(argument_count, words.data());
   } catch (const CLI::ParseError& error) {
-    return root_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+    if (error.get_exit_code() == 0) return root_.exit(error);
+    const bool is_unexpected = dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr;
+    const std::string message = is_unexpected ? DescribeUnexpectedArgument(root_) : error.what();
+    if (HasJsonWord(words)) return PrintJsonError("usage", message, kUsageExitCode);
+    fmt::print(stderr, "walbd: {}\nRun with --help for usage.\n", message);
+    return kUsageExitCode;
   }
   if (!selected_action_) {
     fmt::print(stderr, "walbd: a subcommand is required\n\n{}", root_.help());
     return kUsageExitCode;
   }
-  Status status;
-  try {
-    status = selected_action_();
-  } catch (const std::filesystem::filesystem_error& error) {
-    status = MakeError(ErrorCode::kIo, "'{}': {}", error.path1().string(), error.code().message());
-  } catch (const std::system_error& error) {
-    status =
-        MakeError(ErrorCode::kIo, "{}", error.what());  // fmt::print reports a failed write so.
-  }
-  if (status && std::fflush(stdout) != 0) status = MakeFileError("write", "stdout");
+  const Status status = FinishOutput(RunSelectedAction());
   if (status) return EXIT_SUCCESS;
-  std::fflush(stdout);
-  std::fputs(fmt::format("walbd: {}\n", status.error().message).c_str(), stderr);
-  return EXIT_FAILURE;
+  if (!IsJsonOutput()) {
+    std::fputs(fmt::format("walbd: {}\n", status.error().message).c_str(), stderr);
+    return EXIT_FAILURE;
+  }
+  const ErrorContract& contract = GetErrorContract(status.error().code);
+  return PrintJsonError(
+      contract.code, status.error().message,
+      generic_status_commands_.contains(selected_command_) ? EXIT_FAILURE : contract.exit_status);
+}
+
+Status CommandLine::RunSelectedAction() {
+  if (Status begun = BeginOutput(); !begun) return begun;
+  try {
+    return selected_action_();
+  } catch (const std::filesystem::filesystem_error& error) {
+    return MakeError(ErrorCode::kIo, "'{}': {}", error.path1().string(), error.code().message());
+  } catch (const std::system_error& error) {
+    return MakeError(ErrorCode::kIo, "{}", error.what());  // fmt::print reports a failed write so.
+  }
 }
 
 }  // namespace walbd

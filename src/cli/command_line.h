@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/result.h"
+#include "cli/output.h"
 #include "config/config.h"
 #include "config/size.h"
 
@@ -28,29 +30,37 @@ class HelpFormatter final : public CLI::Formatter {
 //     command_line.SetConfiguredAction(command, [options](const Config& config) { ... });
 //   }
 //
-// which main.cc calls.
+// which main.cc calls. An action prints its result through cli/output.h, and returns its failure.
 class CommandLine {
  public:
   CommandLine();
 
   CLI::App& GetRoot() { return root_; }
 
-  // `action` runs after parsing if `command` was selected.
+  // `action` runs after parsing if `command` was selected. It adds --json to `command`.
   void SetAction(CLI::App& command, std::function<Status()> action);
   // Like SetAction. Adds --config to `command` and passes the loaded file to `action`.
   void SetConfiguredAction(CLI::App& command, std::function<Status(const Config&)> action);
+
+  // `command` exits with 1 after any failure, also with --json: it is a check whose exit status
+  // scripts test, or its parts can fail for different causes.
+  void UseGenericExitStatus(const CLI::App& command) { generic_status_commands_.insert(&command); }
 
   // For a command that needs the configuration only sometimes.
   void AddConfigOption(CLI::App& command);
   // Loads the file named by --config or, without that option, by $WALBD_CONFIG.
   Result<Config> LoadSelectedConfig() const;
 
-  // Returns the exit code: 0 on success, 1 if the action failed, 2 for a usage error. Errors are
-  // printed to stderr.
+  // Returns the exit status: 0 on success, 2 for a usage error, and otherwise 1, or with --json
+  // that of admin/error_contract.h. Errors are printed to stderr.
   int Run(int argument_count, const char* const* arguments);
 
  private:
+  Status RunSelectedAction();
+
   CLI::App root_;
+  std::set<const CLI::App*> generic_status_commands_;
+  const CLI::App* selected_command_ = nullptr;
   std::string config_path_;
   std::function<Status()> selected_action_;
 };

@@ -8,7 +8,6 @@ namespace {
 
 struct GatewayArguments {
   std::string name;
-  bool prints_json = false;
 };
 
 // The removal is no proof that the gateway's VMs have exited, so their records remain.
@@ -30,7 +29,7 @@ void NoteRecordedVms(ClusterClient& client, const std::string& gateway_name) {
 
 Status RunRemove(ClusterClient& client, const GatewayArguments& arguments) {
   if (Status removed = RemoveAndRevokeGateway(client, arguments.name); !removed) return removed;
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"name", arguments.name}});
   } else {
     fmt::print("Removed: {}\n", arguments.name);
@@ -46,7 +45,6 @@ void AddGatewayCommands(CommandLine& command_line) {
   CLI::App& remove = *command_line.GetRoot().get_subcommand("gateway")->add_subcommand(
       "remove", "Forget a stopped gateway, and revoke its certificate");
   remove.add_option("NAME", arguments->name, "Gateway name")->required();
-  AddJsonFlag(remove, arguments->prints_json);
   SetClusterAction(command_line, remove, arguments, RunRemove);
 }
 

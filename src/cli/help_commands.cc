@@ -119,6 +119,7 @@ The default of \fB\-\-config\fR.
 The log level: debug, info (the default), warn or error.
 .SH EXIT STATUS
 0 on success, 1 if the operation failed, and 2 for a usage error.
+With \fB\-\-json\fR, each cause of a failure has its own status from 3 on.
 .SH SEE ALSO
 The manual in \fI/usr/share/doc/walbd\fR, from \fIdocs/getting\-started.md\fR on.
 )");
@@ -135,7 +136,8 @@ void AddHelpCommands(CommandLine& command_line) {
       ->required()
       ->check(CLI::IsMember({"bash", "zsh"}));
   command_line.SetAction(completion, [shell] {
-    fmt::print("{}", *shell == "bash" ? kBashScript : kZshScript);
+    const std::string_view script = *shell == "bash" ? kBashScript : kZshScript;
+    PrintResult({{"script", script}}, script);
     return Status();
   });
 

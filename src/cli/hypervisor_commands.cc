@@ -48,15 +48,17 @@ Status RunLibvirtHook(const CommandLine& command_line, std::string_view operatio
   if (operation != "migrate" && operation != "restore") return {};
   const Result<std::string> edited_xml = AddMarkedVmstateObject(xml);
   if (!edited_xml) return std::unexpected(edited_xml.error());
-  fmt::print("{}", *edited_xml);
+  PrintResult({{"xml", *edited_xml}}, *edited_xml);
   return {};
 }
 
 Status RunEnableVmstate(const HypervisorArguments& arguments) {
   Status enabled = EnableVmstate(arguments.connection_uri, arguments.domain,
                                  std::filesystem::absolute(arguments.relay_directory));
-  if (enabled) fmt::print("Domain {} can migrate and be saved\n", arguments.domain);
-  return enabled;
+  if (!enabled) return enabled;
+  PrintResult({{"domain", arguments.domain}},
+              fmt::format("Domain {} can migrate and be saved\n", arguments.domain));
+  return {};
 }
 
 }  // namespace

@@ -20,7 +20,6 @@ struct NodeArguments {
   bool waits = false;
   uint32_t timeout_seconds = 0;  // 0 waits without a limit.
   uint32_t maintenance_seconds = 3600;
-  bool prints_json = false;
 };
 
 // Paces the attempts of a command with --wait.
@@ -104,7 +103,7 @@ Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const Nod
   const Result<DrainProgress> progress =
       Poll(client, arguments, names, get_progress, is_drained, DescribeDrain);
   if (!progress) return std::unexpected(progress.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"nodes", names},
                {"drained", is_drained(*progress)},
                {"remaining_replica_count", progress->remaining_replica_count},
@@ -124,7 +123,7 @@ Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const Nod
 Status PrintChange(const Status& status, const NodeArguments& arguments, const NodeNames& names,
                    std::string_view description) {
   if (!status) return status;
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"nodes", names}});
   } else {
     fmt::print("{}: {}\n", description, DescribeSelection(arguments, names));
@@ -168,7 +167,7 @@ Status RunSafeToStop(ClusterClient& client, const NodeArguments& arguments,
   const Result<std::vector<StopBlocker>> blockers =
       Poll(client, arguments, names, FindStopBlockers, std::ranges::empty, DescribeBlockers);
   if (!blockers) return std::unexpected(blockers.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     Json volumes = Json::array();
     for (const StopBlocker& blocker : *blockers) {
       volumes.push_back({{"name", blocker.volume_name}, {"reason", blocker.reason}});
@@ -198,8 +197,11 @@ Status RunAdopt(ClusterClient& client, const AdoptArguments& arguments) {
   adoption.store.store_id = ParseClusterId(arguments.store_id).value_or(0);
   Status adopted = client.Execute(AdoptStoreOperation{adoption});
   if (!adopted) return adopted;
-  fmt::print("Store {} now belongs to {} at {}. Start that node.\n",
-             FormatId(adoption.store.store_id), adoption.node_name, adoption.store.address);
+  const std::string store_id = FormatId(adoption.store.store_id);
+  PrintResult(
+      {{"store_id", store_id}, {"node", adoption.node_name}, {"address", adoption.store.address}},
+      fmt::format("Store {} now belongs to {} at {}. Start that node.\n", store_id,
+                  adoption.node_name, adoption.store.address));
   return {};
 }
 
@@ -242,14 +244,13 @@ CLI::App& AddNodeCommand(CommandLine& command_line, CLI::App& parent,
     if (!nodes->empty() || !rack->empty()) return {};
     return MakeError(ErrorCode::kInvalidArgument, "NODE or --rack is required");
   });
-  AddJsonFlag(command, arguments->prints_json);
   SetClusterAction(command_line, command, arguments, RunOnSelectedNodes<kAction>);
   return command;
 }
 
 void AddWaitOptions(CLI::App& command, NodeArguments& arguments, const std::string& description) {
   CLI::Option* wait = command.add_flag("--wait", arguments.waits, description);
-  AddSecondsOption(command, "--timeout", arguments.timeout_seconds, "Exit with 1 after this long")
+  AddSecondsOption(command, "--timeout", arguments.timeout_seconds, "Fail after this long")
       ->needs(wait);
 }
 
@@ -291,6 +292,7 @@ void AddNodeCommands(CommandLine& command_line) {
   CLI::App& safe_to_stop = AddNodeCommand<RunSafeToStop>(
       command_line, node, arguments, "safe-to-stop",
       "Exit with 0 if every volume keeps its quorum without the nodes");
+  command_line.UseGenericExitStatus(safe_to_stop);
   AddWaitOptions(safe_to_stop, *arguments, "Wait until it is safe");
 }
 

@@ -171,7 +171,9 @@ Status FormatNodeStore(const Config& config, const NodeServerArguments& argument
     return MakeError(identity.error().code, "cannot format '{}'{}: {}", store->path,
                      arguments.force ? "" : " without --force", identity.error().message);
   }
-  fmt::print("Formatted {} as store {}\n", store->path, FormatId(identity->store_id));
+  const std::string store_id = FormatId(identity->store_id);
+  PrintResult({{"path", store->path}, {"store_id", store_id}},
+              fmt::format("Formatted {} as store {}\n", store->path, store_id));
   return {};
 }
 
@@ -207,15 +209,13 @@ Status RunController(const Config& config) {
 
 struct RemovalArguments {
   std::string name;
-  bool prints_json = false;
 };
 
 Status RemoveController(ClusterClient& client, const RemovalArguments& arguments) {
   Status removed = client.GetLoop().RunTask(
       RemoveProcessRecord(client.GetAccess().metadata, Role::kController, arguments.name));
   if (!removed) return removed;
-  PrintValue(Json{{"name", arguments.name}}, arguments.prints_json,
-             [&](const Json&) { return fmt::format("Removed: {}\n", arguments.name); });
+  PrintResult({{"name", arguments.name}}, fmt::format("Removed: {}\n", arguments.name));
   return {};
 }
 
@@ -250,7 +250,6 @@ void AddServerCommands(CommandLine& command_line) {
   auto removal = std::make_shared<RemovalArguments>();
   CLI::App& remove = *controller.add_subcommand("remove", "Forget a stopped controller");
   remove.add_option("NAME", removal->name, "Controller name")->required();
-  AddJsonFlag(remove, removal->prints_json);
   SetClusterAction(command_line, remove, removal, RemoveController);
 }
 

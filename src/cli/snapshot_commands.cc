@@ -16,7 +16,6 @@ struct SnapshotArguments {
   std::string volume_name;
   std::string name;
   bool is_confirmed = false;
-  bool prints_json = false;
 };
 
 Json FormatSnapshotJson(const std::string& volume_name, const SnapshotRecord& snapshot) {
@@ -31,7 +30,7 @@ Status RunCreateSnapshot(ClusterClient& client, const SnapshotArguments& argumen
   const Result<SnapshotRecord> snapshot =
       client.Execute(CreateSnapshotOperation{arguments.volume_name, arguments.name});
   if (!snapshot) return std::unexpected(snapshot.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson(FormatSnapshotJson(arguments.volume_name, *snapshot));
   } else {
     fmt::print("Created snapshot {} of volume {}\n", arguments.name, arguments.volume_name);
@@ -46,7 +45,7 @@ Status RunDeleteSnapshot(ClusterClient& client, const SnapshotArguments& argumen
   if (status)
     status = client.Execute(DeleteSnapshotOperation{arguments.volume_name, arguments.name});
   if (!status) return status;
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"volume", arguments.volume_name}, {"name", arguments.name}});
   } else {
     fmt::print("Deleted {}\n", subject);
@@ -74,7 +73,7 @@ Status RunListSnapshots(ClusterClient& client, const SnapshotArguments& argument
                     FormatSize(record.size_bytes), FormatSize(snapshot.allocated_bytes),
                     std::to_string(snapshot.copy_count)});
   }
-  arguments.prints_json ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
+  IsJsonOutput() ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
   return {};
 }
 
@@ -96,7 +95,6 @@ void AddSnapshotCommands(CommandLine& command_line) {
     AddNameOption(*command, "VOLUME", arguments->volume_name, "volume", "Volume name")->required();
     if (command != &list)
       AddNameOption(*command, "NAME", arguments->name, "snapshot", "Snapshot name")->required();
-    AddJsonFlag(*command, arguments->prints_json);
   }
   remove.add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
 }

@@ -22,7 +22,6 @@ struct BenchOptions {
   Workload workload;
   bool may_overwrite = false;
   bool keeps_volumes = false;
-  bool prints_json = false;
   bool is_quiet = false;
 };
 
@@ -127,7 +126,6 @@ void AddRunOptions(CLI::App& command, BenchOptions& options) {
   AddNumberOption(command, "--timeout", workload.timeout_seconds, 0.1, 1e6,
                   "Seconds without a reply from a volume after which the run fails");
   command.add_option("--seed", workload.seed, "Seed of offsets and data (default: random)");
-  command.add_flag("--json", options.prints_json, "Print the result as JSON");
   command.add_flag("--quiet", options.is_quiet, "Print no progress");
 }
 
@@ -174,12 +172,12 @@ Status RunAndReport(const BenchOptions& options, std::span<const Target> targets
     if (!options.is_quiet) fmt::print(stderr, "{}\n", line);
   };
   const auto print_report = [&options](const Workload& workload, const BenchmarkResult& result) {
-    if (options.prints_json) {
-      fmt::print("{}", FormatJsonReport(workload, result));
+    if (IsJsonOutput()) {
+      fmt::print(GetResultStream(), "{}", FormatJsonReport(workload, result));
     } else if (result.measured_duration > 0s) {
       fmt::print("{}", FormatTextReport(workload, result));
     }
-    std::fflush(stdout);
+    std::fflush(GetResultStream());
   };
   const BenchmarkResult result =
       RunBenchmark(options.workload, targets, interrupt_count, print_progress,

@@ -76,7 +76,13 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
 Status PrintAuditLog(ClusterClient& client, const ClusterArguments& /*arguments*/) {
   const Result<RangePage> log = client.GetLoop().RunTask(ReadAuditLog(client.GetAccess().metadata));
   if (!log) return std::unexpected(log.error());
-  for (const KeyValue& entry : log->entries) fmt::print("{}\n", entry.value);
+  Json lines = Json::array();
+  std::string text;
+  for (const KeyValue& entry : log->entries) {
+    lines.push_back(entry.value);
+    text += entry.value + "\n";
+  }
+  PrintResult(lines, text);
   return {};
 }
 
@@ -106,6 +112,7 @@ void AddRevokeCommand(CommandLine& command_line, CLI::App& cluster,
                   "Directory of the CA (default: that of the configuration)")
       ->type_name("DIRECTORY");
   command_line.AddConfigOption(revoke);
+  command_line.UseGenericExitStatus(revoke);
   command_line.SetAction(revoke, [&command_line, arguments]() -> Status {
     const std::filesystem::path& directory = arguments->options.directory;
     const Result<Config> config = directory.empty()
@@ -180,9 +187,7 @@ void AddClusterCommands(CommandLine& command_line) {
   });
 
   AddRevokeCommand(command_line, cluster, arguments);
-  SetClusterAction(command_line,
-                   *cluster.add_subcommand(
-                       "audit", "Print who deleted, took over, recovered, granted or revoked"),
+  SetClusterAction(command_line, *cluster.add_subcommand("audit", "Print who has changed what"),
                    arguments, PrintAuditLog);
 }
 

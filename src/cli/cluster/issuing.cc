@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cli/cluster/enrollment.h"
+#include "cli/output.h"
 #include "config/certificate_files.h"
 #include "config/config.h"
 #include "config/config_text.h"
@@ -311,6 +312,7 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
     }
   }
   if (!status) return status;
+  PrintResult({{"cluster_id", FormatId(cluster_id)}, {"directory", directory.string()}}, "");
   if (replaced != nullptr) {
     fmt::print("Created a new CA for cluster {}. Issue every name again in {}.\n",
                FormatId(cluster_id), directory.string());
@@ -355,13 +357,16 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);
+  Json directories = Json::array();
   for (const CertificateHolder& holder : *holders) {
     const fs::path directory = options.directory / holder.subject.name;
     Status status = WriteHolder(*issuer, options, holder, cluster_section);
     if (status && issue.role != Role::kEtcd) status = RecordReplacement(directory, *list);
     if (!status) return status;
     fmt::print("{}\n", directory.string());
+    directories.push_back(directory.string());
   }
+  PrintResult({{"directories", directories}}, "");
   if (client) return PublishCertificates(*client, *list);
   Status updated = UpdateCertificateFiles(options.directory, *list);
   if (!updated || !reuses_name || issue.is_offline) return updated;
@@ -385,11 +390,16 @@ Status RenewCertificates(const ClusterDirectoryOptions& options,
     if (!found) return std::unexpected(found.error());
   }
   if (names.empty()) directories = ListCertificateDirectories(options.directory);
+  Json paths = Json::array();
   for (const fs::path& directory : directories) {
     const Result<std::vector<fs::path>> renewed = issuer->Renew(directory, options.GetValidity());
     if (!renewed) return std::unexpected(renewed.error());
-    for (const fs::path& path : *renewed) fmt::print("{}\n", path.string());
+    for (const fs::path& path : *renewed) {
+      fmt::print("{}\n", path.string());
+      paths.push_back(path.string());
+    }
   }
+  PrintResult({{"paths", paths}}, "");
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "cli/cluster/reissuing.h"
 
 #include "cli/cluster/enrollment.h"
+#include "cli/output.h"
 #include "config/certificate_files.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
@@ -94,6 +95,7 @@ Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Conf
     if (Status granted = GrantAttachedVolumes(**client, names); !granted) return granted;
   }
 
+  Json directories = Json::array();
   for (const auto& [directory, subject, validity] : plans) {
     Status status = issuer->Reissue(subject, validity, directory);
     if (status) status = RecordReplacement(directory, *list);
@@ -102,7 +104,9 @@ Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Conf
         "Copy {} and {} to the host of {}, and restart it. That revokes its old certificate.\n",
         (directory / kKeyFileName).string(), (directory / kCertificateFileName).string(),
         subject.name);
+    directories.push_back(directory.string());
   }
+  PrintResult({{"directories", directories}}, "");
   return PublishCertificates(**client, *list);
 }
 

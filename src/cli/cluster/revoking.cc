@@ -8,6 +8,7 @@
 
 #include "admin/audit_batch.h"
 #include "cli/cluster/enrollment.h"
+#include "cli/output.h"
 #include "config/certificate_files.h"
 #include "controller/survey.h"
 #include "io/concurrency.h"
@@ -278,7 +279,8 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
     return MakeError(ErrorCode::kUnavailable, "the revocation of {} {} is recorded, but:\n  {}",
                      GetRoleName(role), name, fmt::join(*remaining, "\n  "));
   }
-  fmt::print("Revoked {} {}\n", GetRoleName(role), name);
+  PrintResult({{"name", name}, {"role", GetRoleName(role)}},
+              fmt::format("Revoked {} {}\n", GetRoleName(role), name));
   if (role == Role::kGateway) {
     fmt::print(stderr,
                "note: etcd cannot end a watch that the host has open, which shows it changes of "

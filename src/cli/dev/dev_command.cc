@@ -85,7 +85,12 @@ void AddDevCommand(CommandLine& command_line) {
   CLI::App& up = AddDevSubcommand(dev, "up", "Start the cluster, reusing its data", *arguments);
   AddUpOptions(up, *arguments);
   command_line.SetAction(up, [arguments] {
-    return StartLocalCluster(arguments->directory, arguments->up, !arguments->skips_start);
+    Status started =
+        StartLocalCluster(arguments->directory, arguments->up, !arguments->skips_start);
+    if (!started) return started;
+    const DevLayout layout{.directory = std::filesystem::canonical(arguments->directory)};
+    PrintResult({{"config", layout.GetClientConfigPath().string()}}, "");
+    return Status();
   });
 
   CLI::App& start = AddDevSubcommand(dev, "start", "Start one stopped process", *arguments);

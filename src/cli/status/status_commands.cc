@@ -9,7 +9,6 @@ namespace walbd {
 namespace {
 
 struct StatusArguments {
-  bool prints_json = false;
   bool checks_health = false;
 };
 
@@ -22,7 +21,7 @@ Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
   const Result<GatewayCertificates> certificates =
       client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
   if (!certificates) return std::unexpected(certificates.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintClusterJson(*cluster, ToJson(*format), ToJson(cluster->gateways, *certificates));
   } else {
     fmt::print("{}\n{}{}", FormatClusterStatus(*cluster), FormatGatewayAccess(*certificates),
@@ -36,10 +35,10 @@ Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
   return {};
 }
 
-Status ListNodes(ClusterClient& client, const StatusArguments& arguments) {
+Status ListNodes(ClusterClient& client, const StatusArguments& /*arguments*/) {
   const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
-  PrintValue(cluster->nodes, arguments.prints_json, FormatNodeList);
+  PrintValue(cluster->nodes, FormatNodeList);
   return {};
 }
 
@@ -50,13 +49,15 @@ void AddStatusCommands(CommandLine& command_line) {
   CLI::App& root = command_line.GetRoot();
 
   CLI::App& status = *root.add_subcommand("status", "Show the health of the cluster");
-  AddJsonFlag(status, arguments->prints_json);
   status.add_flag("--check", arguments->checks_health,
                   "Exit with 1 unless the health is ok and a controller leads");
   SetClusterAction(command_line, status, arguments, ShowStatus);
+  SetUsageCheck(status, [&command_line, &status, arguments] {
+    if (arguments->checks_health) command_line.UseGenericExitStatus(status);
+    return Status();
+  });
 
   CLI::App& list = *root.get_subcommand("node")->add_subcommand("list", "List nodes and stores");
-  AddJsonFlag(list, arguments->prints_json);
   SetClusterAction(command_line, list, arguments, ListNodes);
 }
 

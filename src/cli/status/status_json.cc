@@ -72,9 +72,9 @@ void PrintVolumes(const std::vector<VolumeStatus>& volumes) {
   for (size_t index = 0; index < volumes.size(); index += kVolumesPerThread) {
     parts.push_back(std::async(FormatVolumes, std::cref(volumes), index, kVolumesPerThread));
   }
-  fmt::print("[");
-  for (std::future<std::string>& part : parts) fmt::print("{}", part.get());
-  fmt::print("]");
+  fmt::print(GetResultStream(), "[");
+  for (std::future<std::string>& part : parts) fmt::print(GetResultStream(), "{}", part.get());
+  fmt::print(GetResultStream(), "]");
 }
 
 Json DescribeRepair(const Diagnosis& diagnosis) {
@@ -184,16 +184,9 @@ Json ToJson(const VerifyReport& report) {
           {"bad_blocks", report.bad_blocks}};
 }
 
-std::string FormatJson(const Json& json, int indent) {
-  // A path in an error message need not be UTF-8.
-  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
-}
-
-void PrintJson(const Json& json) { fmt::print("{}\n", FormatJson(json, 2)); }
-
 void PrintJson(const std::vector<VolumeStatus>& volumes) {
   PrintVolumes(volumes);
-  fmt::print("\n");
+  fmt::print(GetResultStream(), "\n");
 }
 
 void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Json& gateways) {
@@ -209,9 +202,10 @@ void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Js
       {"nodes", ToJson(cluster.nodes)},
       {"gateways", gateways}};
   const std::string text = FormatJson(fields, 2);
-  fmt::print("{},\n  \"volumes\": ", std::string_view(text).substr(0, text.rfind('\n')));
+  fmt::print(GetResultStream(),
+             "{},\n  \"volumes\": ", std::string_view(text).substr(0, text.rfind('\n')));
   PrintVolumes(cluster.volumes);
-  fmt::print("\n}}\n");
+  fmt::print(GetResultStream(), "\n}}\n");
 }
 
 std::string_view GetNodeStateName(const NodeStatus& node) {

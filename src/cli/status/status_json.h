@@ -2,16 +2,14 @@
 
 // The --json output. docs/cli.md describes its fields.
 
-#include <nlohmann/json.hpp>
 #include <string_view>
 
+#include "cli/output.h"
 #include "cli/status/diagnosis.h"
 #include "controller/admin.h"
 #include "controller/cluster_status.h"
 
 namespace walbd {
-
-using Json = nlohmann::ordered_json;
 
 Json ToJson(const StoreStatistics& statistics);
 Json ToJson(const StoreStatus& store);
@@ -29,10 +27,6 @@ Json ToJson(const std::vector<Element>& elements) {
   return array;
 }
 
-// Returns one line unless `indent` is given.
-std::string FormatJson(const Json& json, int indent = -1);
-
-void PrintJson(const Json& json);
 void PrintJson(const std::vector<VolumeStatus>& volumes);
 // `format` and `gateways` are the values of the fields of those names.
 void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Json& gateways);

@@ -28,7 +28,6 @@ struct TopArguments {
   std::optional<uint32_t> row_count;
   VolumeOrder order = VolumeOrder::kRequests;
   bool is_batch = false;
-  bool prints_json = false;
 };
 
 Task<> SampleStore(StoreClient& client, StoreAddress address, GetActivityRequest request,
@@ -69,7 +68,7 @@ uint32_t GetTerminalRowCount() {
 Status RunTop(ClusterClient& client, const TopArguments& arguments) {
   // Clears the screen, and cuts long lines instead of wrapping them.
   constexpr std::string_view kScreenFormat = "\x1b[H\x1b[J\x1b[?7l{}\x1b[?7h";
-  const bool redraws = !arguments.is_batch && !arguments.prints_json && isatty(STDOUT_FILENO) != 0;
+  const bool redraws = !arguments.is_batch && !IsJsonOutput() && isatty(STDOUT_FILENO) != 0;
   const auto interval =
       std::chrono::round<Duration>(std::chrono::duration<double>(arguments.interval_seconds));
   UringLoop& loop = client.GetLoop();
@@ -92,14 +91,14 @@ Status RunTop(ClusterClient& client, const TopArguments& arguments) {
     top::ClusterSample later = SampleStores(client, *topology, request);
     const top::Frame frame = top::MakeFrame(earlier, later, request);
     earlier = std::move(later);
-    if (arguments.prints_json) {
-      fmt::print("{}\n", FormatJson(top::ToJson(frame)));
+    if (IsJsonOutput()) {
+      fmt::print(GetResultStream(), "{}\n", FormatJson(top::ToJson(frame)));
     } else if (redraws) {
       fmt::print(kScreenFormat, top::FormatFrame(frame, request.max_volume_count));
     } else {
       fmt::print("{}{}", index > 0 ? "\n" : "", top::FormatFrame(frame, request.max_volume_count));
     }
-    if (std::fflush(stdout) != 0) return MakeFileError("write", "stdout");
+    if (std::fflush(GetResultStream()) != 0) return MakeFileError("write", "stdout");
   }
   return {};
 }
@@ -128,7 +127,6 @@ void AddTopCommand(CommandLine& command_line) {
       ->check(CLI::IsMember({"requests", "bytes", "latency"}))
       ->type_name("KEY");
   top.add_flag("-b,--batch", arguments->is_batch, "Append frames, as when stdout is no terminal");
-  top.add_flag("--json", arguments->prints_json, "Print one line of JSON per frame");
   SetClusterAction(command_line, top, arguments, RunTop);
 }
 

@@ -75,8 +75,8 @@ std::string DiskAttachment::GetExportName() const {
       .Format();
 }
 
-std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
-                                QemuVersion qemu_version) {
+std::vector<std::string> MakeQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
+                                           QemuVersion qemu_version) {
   std::vector<std::string> words = disk.front_end == FrontEnd::kNbd
                                        ? MakeNbdArguments(disk)
                                        : MakeVhostUserArguments(disk, qemu_version);
@@ -87,6 +87,12 @@ std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_byte
                   fmt::format("memory-backend-memfd,id=memory,size={}M,share=on", memory_mib),
                   "-machine", "memory-backend=memory"});
   }
+  return words;
+}
+
+std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
+                                QemuVersion qemu_version) {
+  std::vector<std::string> words = MakeQemuArguments(disk, memory_bytes, qemu_version);
   std::ranges::transform(words, words.begin(), QuoteShellWord);
   return fmt::format("{}\n", fmt::join(words, " "));
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "cli/volume/qemu_version.h"
 #include "gateway/export_name.h"
@@ -25,8 +26,11 @@ struct DiskAttachment {
   std::string GetExportName() const;
 };
 
-// Returns one line, quoted for a POSIX shell. If `memory_bytes` is not zero, it also gives the
-// guest that much memory, shared as vhost-user requires.
+// If `memory_bytes` is not zero, it also gives the guest that much memory, shared as vhost-user
+// requires.
+std::vector<std::string> MakeQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
+                                           QemuVersion qemu_version = {});
+// The same as one line, quoted for a POSIX shell.
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
                                 QemuVersion qemu_version = {});
 

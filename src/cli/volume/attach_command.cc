@@ -10,6 +10,7 @@
 
 #include "cli/cluster_command.h"
 #include "cli/volume/commands.h"
+#include "config/config_text.h"
 #include "config/files.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "hypervisor/domain_xml.h"
@@ -78,8 +79,10 @@ Result<std::string> FindRelayAddress(ClusterClient& client, const AttachArgument
 Status PrintVmstateObject(ClusterClient& client, const AttachArguments& arguments) {
   const Result<std::string> address = FindRelayAddress(client, arguments);
   if (!address) return std::unexpected(address.error());
-  fmt::print("{}", arguments.format == "libvirt" ? FormatVmstateElement(*address)
-                                                 : FormatVmstateArguments(*address) + "\n");
+  const std::string element = FormatVmstateElement(*address);
+  PrintResult({{"qemu_arguments", Json::array({"-object", FormatVmstateObject(*address)})},
+               {"libvirt_xml", element}},
+              arguments.format == "libvirt" ? element : FormatVmstateArguments(*address) + "\n");
   return {};
 }
 
@@ -129,16 +132,26 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
     if (!linked) return linked;
   }
   const bool is_libvirt = arguments.format == "libvirt";
+  const QemuVersion qemu_version =
+      is_libvirt && !IsJsonOutput() ? QemuVersion() : ChooseQemuVersion(arguments);
+  std::vector<std::string> words = MakeQemuArguments(*disk, arguments.memory_bytes, qemu_version);
+  std::string line = FormatQemuArguments(*disk, arguments.memory_bytes, qemu_version);
   if (!is_libvirt && arguments.memory_bytes != 0) {
     if (const Result<std::string> address = FindRelayAddress(client, arguments)) {
-      fmt::print("{} ", FormatVmstateArguments(*address));
+      words.insert(words.begin(), {"-object", FormatVmstateObject(*address)});
+      line.insert(0, FormatVmstateArguments(*address) + " ");
     } else {
       fmt::print(stderr, "note: this VM cannot migrate or be saved: {}\n", address.error().message);
     }
   }
-  fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
-                              : FormatQemuArguments(*disk, arguments.memory_bytes,
-                                                    ChooseQemuVersion(arguments)));
+  const std::string element = FormatLibvirtDisk(*disk, arguments.target_device);
+  const Address& address = disk->address;
+  PrintResult({{"export_name", disk->GetExportName()},
+               {"address", address.IsUnix() ? "unix:" + address.unix_path
+                                            : FormatHostPort(address.host, address.port)},
+               {"qemu_arguments", words},
+               {"libvirt_xml", element}},
+              is_libvirt ? element : line);
   if (front_end == FrontEnd::kVhostUser && (is_libvirt || arguments.memory_bytes == 0)) {
     fmt::print(stderr, "note: vhost-user needs shared guest memory: {}\n",
                is_libvirt ? "<memoryBacking><source type='memfd'/><access mode='shared'/>"

@@ -41,13 +41,16 @@ Status WriteCopyFile(const std::string& path, const DoubtfulCopy& copy) {
 Status RunExportDoubtful(ClusterClient& client, const DoubtfulArguments& arguments) {
   const Result<std::vector<DoubtfulCopy>> copies = client.Run(ReadDoubtfulCopies, arguments.name);
   if (!copies) return std::unexpected(copies.error());
+  Json paths = Json::array();
   for (const DoubtfulCopy& copy : *copies) {
     const std::filesystem::path path =
         std::filesystem::path(arguments.output_directory) /
         fmt::format("{}-{}.block", copy.node_name, copy.block * kBlockSize);
     if (Status written = WriteCopyFile(path, copy); !written) return written;
     fmt::print("{}\n", path.string());
+    paths.push_back(path.string());
   }
+  PrintResult({{"paths", paths}}, "");
   return {};
 }
 
@@ -74,8 +77,11 @@ Status RunAcceptDoubtful(ClusterClient& client, const DoubtfulArguments& argumen
                                          copies->size(), arguments.name, arguments.node_name);
   Status status = Confirm(arguments.is_confirmed, action + ", which may be outdated");
   if (status) status = client.Execute(AcceptDoubtfulCopiesOperation{arguments.name, *copies});
-  if (status) fmt::print("Accepted {} blocks. The other replicas now copy them\n", copies->size());
-  return status;
+  if (!status) return status;
+  PrintResult(
+      {{"name", arguments.name}, {"block_count", copies->size()}},
+      fmt::format("Accepted {} blocks. The other replicas now copy them\n", copies->size()));
+  return {};
 }
 
 }  // namespace

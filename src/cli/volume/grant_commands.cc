@@ -14,7 +14,6 @@ struct GrantArguments {
   std::string name;
   std::optional<std::string> gateway_name;
   bool is_forced = false;
-  bool prints_json = false;
 };
 
 void NoteIfGrantIsUnneeded(ClusterClient& client, const std::string& gateway_name) {
@@ -28,7 +27,7 @@ Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
   const GrantVolumeOperation grant{arguments.name, arguments.gateway_name.value_or("")};
   const Result<VolumeLayout> layout = client.Execute(grant);
   if (!layout) return std::unexpected(layout.error());
-  PrintValue(*layout, arguments.prints_json, [](const VolumeLayout& granted) {
+  PrintValue(*layout, [](const VolumeLayout& granted) {
     return fmt::format("Volume {} is granted to {}\n", granted.name,
                        fmt::join(granted.settings.granted_gateways, ", "));
   });
@@ -41,7 +40,7 @@ Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
   if (arguments.gateway_name) NoteIfGrantIsUnneeded(client, *arguments.gateway_name);
   const Result<VolumeLayout> layout = client.Execute(detach);
   if (!layout) return std::unexpected(layout.error());
-  PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout&) {
+  PrintValue(*layout, [&](const VolumeLayout&) {
     return fmt::format("Detached {}\n", detach.DescribeSubject());
   });
   return {};
@@ -57,7 +56,6 @@ void AddGrantCommands(CommandLine& command_line, CLI::App& volume) {
   SetClusterAction(command_line, detach, arguments, RunDetach);
   for (CLI::App* command : {&attach, &detach}) {
     AddVolumeName(*command, arguments->name);
-    AddJsonFlag(*command, arguments->prints_json);
   }
   attach.add_option("--to", arguments->gateway_name, "The gateway that may use the volume")
       ->type_name("GATEWAY")

@@ -28,7 +28,6 @@ struct ImageArguments {
   ConversionOptions conversion;
   bool may_overwrite = false;
   bool is_raw = false;
-  bool prints_json = false;
 };
 
 std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes, TimePoint start_time) {
@@ -113,7 +112,7 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   if (!layout) return std::unexpected(layout.error());
   const Result<uint64_t> data_bytes = FillVolume(client, **image, *layout);
   if (data_bytes) {
-    PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout& imported) {
+    PrintValue(*layout, [&](const VolumeLayout& imported) {
       return fmt::format("Imported {}\n", FormatSummary(imported, *data_bytes, start_time));
     });
     return {};
@@ -160,7 +159,7 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
                                           ? CopySnapshotToImage(client, *layout, *snapshot, **image)
                                           : CopyVolumeToImage(client, *layout, **image);
   if (!data_bytes) return std::unexpected(data_bytes.error());
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson(ToJson(*layout));
   } else {
     // The image itself may be on stdout.
@@ -201,7 +200,6 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
     AddVolumeName(*command, arguments->name);
     command->add_option("IMAGE", arguments->path, "A file, a block device, or - for a pipe")
         ->required();
-    AddJsonFlag(*command, arguments->prints_json);
   }
   AddSizeOption(import_command, "--size", arguments->size_bytes,
                 "The disk's exact size. Required for a pipe");
@@ -209,7 +207,7 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   arguments->settings.AddTo(import_command);
   SetUsageCheck(import_command, [arguments] { return arguments->settings.ValidateForNewVolume(); });
   SetUsageCheck(export_command, [arguments]() -> Status {
-    if (!arguments->prints_json || !IsStandardOutput(arguments->path)) return {};
+    if (!IsJsonOutput() || !IsStandardOutput(arguments->path)) return {};
     return MakeError(ErrorCode::kInvalidArgument, "--json and the image '{}' cannot share stdout",
                      arguments->path);
   });

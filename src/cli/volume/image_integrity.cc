@@ -19,8 +19,6 @@
 namespace walbd {
 namespace {
 
-using Json = nlohmann::json;
-
 // What `qemu-img check` supports, and its exit code if it finds only wasted space.
 constexpr auto kCheckableDrivers =
     std::to_array<std::string_view>({"parallels", "qcow2", "qed", "vdi", "vhdx", "vmdk"});
@@ -34,18 +32,20 @@ struct ChainedImage {
   std::map<uint64_t, DataFile> files_by_end_offset;  // The offsets are those of the virtual disk.
 };
 
-std::vector<ChainedImage> ParseChain(const Json& descriptions, const std::string& top_path) {
+std::vector<ChainedImage> ParseChain(const nlohmann::json& descriptions,
+                                     const std::string& top_path) {
   // qemu-img replaces the bytes of a name that are not UTF-8.
-  const auto get_path = [&](const Json& name) {
+  const auto get_path = [&](const nlohmann::json& name) {
     return name == descriptions.at(0).at("filename") ? top_path : name.get<std::string>();
   };
   std::vector<ChainedImage> chain;
-  for (const Json& description : descriptions) {
+  for (const nlohmann::json& description : descriptions) {
     ChainedImage& image =
         chain.emplace_back(get_path(description.at("filename")), description.at("format"));
-    const Json details = description.value("/format-specific/data"_json_pointer, Json::object());
+    const nlohmann::json details =
+        description.value("/format-specific/data"_json_pointer, nlohmann::json::object());
     uint64_t end_offset = 0;
-    for (const Json& extent : details.value("extents", Json::array())) {
+    for (const nlohmann::json& extent : details.value("extents", nlohmann::json::array())) {
       end_offset += extent.at("virtual-size").get<uint64_t>();
       image.files_by_end_offset.emplace(end_offset, MeasureFile(get_path(extent.at("filename"))));
     }
@@ -108,7 +108,7 @@ Status CheckVhdxSize(const ChainedImage& image) {
 
 // `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset.
 // CheckQcowTables covers it, or it has a checksum.
-Status CheckMapEntry(const Json& entry, const std::vector<ChainedImage>& chain) {
+Status CheckMapEntry(const nlohmann::json& entry, const std::vector<ChainedImage>& chain) {
   if (!entry.at("data").get<bool>() || !entry.contains("offset")) return {};
   const auto& files = chain.at(entry.at("depth").get<size_t>()).files_by_end_offset;
   const auto file = files.upper_bound(entry.at("start").get<uint64_t>());
@@ -133,7 +133,8 @@ Status CheckDataExists(const std::vector<ChainedImage>& chain) {
     for (size_t end = 0; (end = text.find('}', position)) != std::string::npos;) {
       const size_t start = text.find('{', position);
       position = end + 1;
-      Status exists = CheckMapEntry(Json::parse(text.substr(start, position - start)), chain);
+      Status exists =
+          CheckMapEntry(nlohmann::json::parse(text.substr(start, position - start)), chain);
       if (!exists) return exists;
     }
     text.erase(0, position);
@@ -147,7 +148,7 @@ Status CheckChain(const std::string& path, const std::string& qemu_driver) {
   if (!process) return std::unexpected(process.error());
   std::string output;
   if (Status exited = (*process)->WaitForSuccess("info", path, &output); !exited) return exited;
-  const std::vector<ChainedImage> chain = ParseChain(Json::parse(output), path);
+  const std::vector<ChainedImage> chain = ParseChain(nlohmann::json::parse(output), path);
   for (const ChainedImage& image : chain) {
     if (Status intact = RunQemuCheck(image); !intact) return intact;
     if (Status intact = CheckQcowTables(image.path, image.qemu_driver); !intact) return intact;

@@ -18,8 +18,13 @@ Status RunMove(ClusterClient& client, const MoveArguments& arguments) {
   }
   const Result<Member> member = client.Execute(MoveReplicaOperation{arguments.name, options});
   if (!member) return std::unexpected(member.error());
-  fmt::print("{} the replica of {} from {} to {}\n", options.waits ? "Moved" : "Moving",
-             arguments.name, options.source, member->store.address);
+  PrintResult(
+      {{"name", arguments.name},
+       {"store_id", FormatId(member->store.store_id)},
+       {"address", member->store.address},
+       {"completed", options.waits}},
+      fmt::format("{} the replica of {} from {} to {}\n", options.waits ? "Moved" : "Moving",
+                  arguments.name, options.source, member->store.address));
   return {};
 }
 
@@ -36,7 +41,7 @@ void AddMoveCommand(CommandLine& command_line, CLI::App& volume) {
   command.add_option("--to", options.target, "A node or a store (default: chosen as for a drain)");
   command.add_flag("--force", options.may_share_rack, "Even if replicas will share a rack");
   CLI::Option* wait = command.add_flag("--wait", options.waits, "Wait until the move has ended");
-  AddSecondsOption(command, "--timeout", arguments->timeout_seconds, "Exit with 1 after this long")
+  AddSecondsOption(command, "--timeout", arguments->timeout_seconds, "Fail after this long")
       ->needs(wait);
 }
 

@@ -15,14 +15,12 @@ struct SettingsArguments {
   std::string source_name;
   SettingsOptions settings;
   bool is_unverified = false;
-  bool prints_json = false;
   bool is_confirmed = false;
 };
 
-Status PrintLayout(const Result<VolumeLayout>& layout, const SettingsArguments& arguments,
-                   const std::string& text) {
+Status PrintLayout(const Result<VolumeLayout>& layout, const std::string& text) {
   if (!layout) return std::unexpected(layout.error());
-  PrintValue(*layout, arguments.prints_json, [&text](const VolumeLayout&) { return text + "\n"; });
+  PrintValue(*layout, [&text](const VolumeLayout&) { return text + "\n"; });
   return {};
 }
 
@@ -30,16 +28,14 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
   const Result<VolumeLayout> layout =
       client.Execute(ChangeSettingsOperation{arguments.name, arguments.settings});
   if (!layout) return std::unexpected(layout.error());
-  return PrintLayout(layout, arguments,
-                     fmt::format("Volume {}: {}", arguments.name,
-                                 FormatSettings(layout->settings, "writable, no limits")));
+  return PrintLayout(layout, fmt::format("Volume {}: {}", arguments.name,
+                                         FormatSettings(layout->settings, "writable, no limits")));
 }
 
 Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
   return PrintLayout(
       client.Execute(
           StartHandoverOperation{arguments.name, arguments.gateway_name, arguments.is_unverified}),
-      arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
                   arguments.name, arguments.gateway_name));
@@ -47,8 +43,7 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
   const Result<VolumeLayout> layout = client.Execute(EndHandoverOperation{arguments.name});
-  return PrintLayout(layout, arguments,
-                     fmt::format("Volume {} has no open handover", arguments.name));
+  return PrintLayout(layout, fmt::format("Volume {} has no open handover", arguments.name));
 }
 
 Status RunEvacuation(ClusterClient& client, const SettingsArguments& arguments) {
@@ -74,7 +69,7 @@ Status RunEvacuation(ClusterClient& client, const SettingsArguments& arguments) 
       fmt::print(stderr, "error: volume {}: {}\n", layout.name, evacuated.error().message);
     }
   }
-  if (arguments.prints_json) {
+  if (IsJsonOutput()) {
     PrintJson({{"volumes", names}});
   } else {
     for (const std::string& name : names) fmt::print("Took volume {} from {}\n", name, source_name);
@@ -108,7 +103,7 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
                DescribeOwner(*result).value_or(""));
   }
   return PrintLayout(
-      layout, arguments,
+      layout,
       fmt::format(
           "Only {1} can attach volume {0} now.\n"
           "When the new VM runs and the old one is gone, run: walbd volume handover end {0}",
@@ -125,7 +120,6 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
     CLI::App& command = *parent.add_subcommand(name, description);
     SetClusterAction(command_line, command, arguments, action);
     AddVolumeName(command, arguments->name);
-    AddJsonFlag(command, arguments->prints_json);
     return command;
   };
 

@@ -29,7 +29,6 @@ struct VolumeArguments {
   ExportAccess access = ExportAccess::kReadWrite;
   bool requires_tcp = false;
   std::string attachment_name;
-  bool prints_json = false;
   bool is_confirmed = false;
   bool ignores_unreachable = false;
   bool is_forced = false;
@@ -49,7 +48,7 @@ Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments
       first_error = layout.error();
     }
   }
-  PrintValue(layouts, arguments.prints_json, [&](const auto& created) {
+  PrintValue(layouts, [&](const auto& created) {
     return fmt::format("Created {} volume{} of {}\n", created.size(),
                        created.size() == 1 ? "" : "s", FormatSize(arguments.size_bytes));
   });
@@ -58,10 +57,9 @@ Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments
                    arguments.count - layouts.size(), arguments.count, first_error->message);
 }
 
-Status PrintChangedLayout(const Result<VolumeLayout>& layout, const VolumeArguments& arguments,
-                          std::string_view verb) {
+Status PrintChangedLayout(const Result<VolumeLayout>& layout, std::string_view verb) {
   if (!layout) return std::unexpected(layout.error());
-  PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout& changed) {
+  PrintValue(*layout, [&](const VolumeLayout& changed) {
     return fmt::format("{} volume {} ({})\n", verb, changed.name, FormatSize(changed.size_bytes));
   });
   return {};
@@ -70,27 +68,27 @@ Status PrintChangedLayout(const Result<VolumeLayout>& layout, const VolumeArgume
 Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
   const CreateVolumeOperation volume{arguments.name, arguments.size_bytes, arguments.settings};
   if (arguments.count != 0) return CreateManyVolumes(client, arguments, volume);
-  return PrintChangedLayout(client.Execute(volume), arguments, "Created");
+  return PrintChangedLayout(client.Execute(volume), "Created");
 }
 
 Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
   const auto print_move = [](const std::string& text) { fmt::print(stderr, "{}\n", text); };
   return PrintChangedLayout(
       client.Execute(ResizeVolumeOperation{arguments.name, arguments.size_bytes, print_move}),
-      arguments, "Resized");
+      "Resized");
 }
 
-Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
+Status RunList(ClusterClient& client, const VolumeArguments& /*arguments*/) {
   const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
-  PrintValue(cluster->volumes, arguments.prints_json, FormatVolumeList);
+  PrintValue(cluster->volumes, FormatVolumeList);
   return {};
 }
 
 Status RunInfo(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
-  PrintValue(*volume, arguments.prints_json, FormatVolumeDetails);
+  PrintValue(*volume, FormatVolumeDetails);
   return {};
 }
 
@@ -106,8 +104,7 @@ std::string DescribeDeletion(const std::vector<VolumeLayout>& layouts) {
 }
 
 // If etcd does not answer, every deletion counts as pending.
-void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>& layouts,
-                         bool prints_json) {
+void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>& layouts) {
   Catalog catalog(client.GetAccess().metadata);
   Result<std::vector<PendingDeletion>> pending;
   if (!layouts.empty()) pending = client.GetLoop().RunTask(catalog.ListPendingDeletions());
@@ -118,11 +115,11 @@ void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>&
           return deletion.tombstone.volume_id == layout.volume_id;
         });
     array.emplace_back(ToJson(layout))["pending"] = is_pending;
-    if (prints_json) continue;
+    if (IsJsonOutput()) continue;
     fmt::print("Deleted volume {}{}\n", layout.name,
                is_pending ? " (pending: a loss of etcd can undo it until two nodes answer)" : "");
   }
-  if (prints_json) PrintJson(array);
+  if (IsJsonOutput()) PrintJson(array);
 }
 
 Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
@@ -139,7 +136,7 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
     if (results[index]) deleted_layouts.push_back((*layouts)[index]);
     if (status) status = results[index];
   }
-  PrintDeletedVolumes(client, deleted_layouts, arguments.prints_json);
+  PrintDeletedVolumes(client, deleted_layouts);
   if (status || results.size() == 1) return status;
   return MakeError(status.error().code, "{} of {} volumes were not deleted; first error: {}",
                    results.size() - deleted_layouts.size(), results.size(), status.error().message);
@@ -150,7 +147,7 @@ Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
       client.GetVolumeUri(arguments.name, arguments.gateway_name, arguments.requires_tcp,
                           arguments.access, arguments.attachment_name);
   if (!uri) return std::unexpected(uri.error());
-  fmt::print("{}\n", *uri);
+  PrintResult({{"uri", *uri}}, *uri + "\n");
   return {};
 }
 
@@ -191,7 +188,7 @@ Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
   };
   const Result<VerifyReport> report = client.Run(VerifyVolume, arguments.name, std::move(options));
   if (!report) return std::unexpected(report.error());
-  PrintValue(*report, arguments.prints_json, FormatVerifyReport);
+  PrintValue(*report, FormatVerifyReport);
   if (report->IsIdentical()) return {};
   return MakeError(ErrorCode::kCorruption, "the replicas of volume '{}' are not identical",
                    arguments.name);
@@ -201,7 +198,7 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   const Result<RecoveryPlan> plan =
       client.Run(PlanForcedRecoveryFrom, arguments.name, arguments.recovery_source);
   if (!plan) return std::unexpected(plan.error());
-  fmt::print(arguments.prints_json ? stderr : stdout, "{}\n", plan->description);
+  fmt::print("{}\n", plan->description);
   std::fflush(stdout);
   RecoveryOptions options{.is_client_stopped = arguments.is_client_stopped};
   if (Status stopped = CheckClientIsStopped(*plan, options); !stopped) return stopped;
@@ -210,21 +207,25 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   if (!status) return status;
   options.unix_time = std::chrono::floor<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());
-  return PrintChangedLayout(client.Execute(ForceRecoveryOperation{*plan, options}), arguments,
+  return PrintChangedLayout(client.Execute(ForceRecoveryOperation{*plan, options}),
                             "Started recovery of");
 }
 
 Status RunDiscardKept(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<std::vector<KeptReplica>> replicas = client.Run(ListKeptReplicas, arguments.name);
   if (!replicas) return std::unexpected(replicas.error());
+  Json ids = Json::array();
   for (const KeptReplica& replica : *replicas) {
+    ids.push_back(FormatId(replica.replica_id));
     fmt::print("Kept replica {}\n", DescribeKeptReplica(replica));
   }
   std::fflush(stdout);
   Status status = Confirm(arguments.is_confirmed, "discard these replicas and their data");
   if (status) status = client.Execute(DiscardKeptReplicasOperation{arguments.name, *replicas});
-  if (status) fmt::print("Discarded. The controller deletes them when the volume is healthy\n");
-  return status;
+  if (!status) return status;
+  PrintResult({{"name", arguments.name}, {"replica_ids", ids}},
+              "Discarded. The controller deletes them when the volume is healthy\n");
+  return {};
 }
 
 }  // namespace
@@ -246,8 +247,8 @@ void AddVolumeCommands(CommandLine& command_line) {
   };
 
   CLI::App& create = add_command("create", "Create a thin volume with three replicas", RunCreate);
-  CLI::App& list = add_command("list", "List the volumes", RunList);
-  CLI::App& info = add_command("info", "Show a volume and its replicas", RunInfo);
+  add_command("list", "List the volumes", RunList);
+  add_command("info", "Show a volume and its replicas", RunInfo);
   CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
   CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
@@ -267,14 +268,17 @@ void AddVolumeCommands(CommandLine& command_line) {
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")
         ->required();
-    SetUsageCheck(*command, [arguments] {
+    SetUsageCheck(*command, [&command_line, command, arguments] {
+      if (arguments->count != 0) command_line.UseGenericExitStatus(*command);
       const Status valid = VolumeSpec{arguments->name, arguments->size_bytes}.Validate();
       return valid ? arguments->settings.ValidateForNewVolume() : valid;
     });
   }
-  for (CLI::App* command : {&create, &list, &info, &remove, &resize, &verify, &recover}) {
-    AddJsonFlag(*command, arguments->prints_json);
-  }
+  command_line.UseGenericExitStatus(verify);
+  SetUsageCheck(remove, [&command_line, &remove, arguments] {
+    if (arguments->names.size() > 1) command_line.UseGenericExitStatus(remove);
+    return Status();
+  });
   for (CLI::App* command : {&remove, &recover, &discard}) {
     command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
   }
