@@ -126,6 +126,6 @@ not measured: the machine has no instruction counter.
 3. `volume verify` for snapshots, their space in `status`, and a list of a snapshot's allocated blocks, so that an export skips holes.
 4. Snapshots of several volumes at one instant, rollback and clones.
 5. `snapshot create` waits for the flush of the marker, and so for the flusher's backlog. The commit would suffice.
-6. The names are only in etcd. A member that was down during the creation and has unaudited holes may preserve a wrong hole.
+6. The names are only in etcd.
 7. A discard is charged for the holes of its mapped extents. On a store with no spare extent beyond its reservations, it can wait although it would copy nothing.
 8. The targets for a 100 GiB volume, for a fleet after a snapshot of every volume, and for latency during a deletion have no benchmark rows.

@@ -52,6 +52,7 @@ the data was then the last copy.
 **Tests.** `LostChecksumTest`, and `tests/reproductions/store/lost_page_write_before_switch.py`, which restores a page's earlier content on two nodes and is
 expected to fail. With `--control` it does so on one, and passes.
 
-**Snapshots.** `snapshot create` refuses while a member that answers has unaudited holes. A member that is down is not asked. If it replays the marker and an
-overwrite of a false hole before its audit reaches that block, its copy of the snapshot has zeros there. That was found by reading, and has no test. The fix is to
-treat the snapshots of such a member as incomplete, so that it imports them.
+**Snapshots.** `snapshot create` refuses while a member that answers has unaudited holes. A member that was down replayed the marker and an overwrite
+of a false hole before its audit, and preserved zeros. The overwrite also hides the hole from the audit, so the audit's result cannot decide which preserved
+blocks are right. An unaudited replica now serves no snapshot. At the end of its audit it drops what it has preserved, and imports the snapshots from its peers.
+`P9MemberThatMissedACreationKeepsNoFalseHoleInTheSnapshot` failed before that.

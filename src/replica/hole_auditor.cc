@@ -110,11 +110,21 @@ Task<> HoleAuditor::AuditAll() {
     delay = has_advanced ? core_.loop.GetTime() - start_time : backoff.TakeDelay();
   }
   co_await core_.context.GetStore().WaitForFormatVersion(kFeatureFormatVersion);
+  co_await InvalidateSnapshots();
   // On a full file system, the rest of the journal is reserved for deletions.
   while (!core_.log.HasSpaceForAttach()) co_await Sleep(core_.loop, backoff.TakeDelay());
   core_.loop.CountEvent("replica.holes_audited");
   core_.metadata.has_audited_holes = true;
   core_.SaveMetadata();
+}
+
+// A write hides a false hole from the audit, so its result says nothing of the preserved blocks.
+Task<> HoleAuditor::InvalidateSnapshots() {
+  SnapshotSet& snapshots = core_.log.GetSnapshots();
+  if (!snapshots.HasHadMarker()) co_return;
+  co_await core_.FlushLog();
+  const SnapshotList source_list{.last_marker = snapshots.ListSnapshots().last_marker};
+  co_await snapshots.StartImport(/*trusted_seq=*/0, source_list);
 }
 
 Task<uint64_t> HoleAuditor::AuditPage(uint64_t first_block) {

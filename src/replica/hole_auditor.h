@@ -8,6 +8,8 @@
 // hole, when the block is decided against this replica, or when no answering voter can read it. A
 // hole is then replaced with the peers' data. Data becomes doubtful, so no intact copy is
 // destroyed.
+//
+// A replica serves no snapshot before its audit has ended, and keeps no block that it preserved.
 
 #include <cstdint>
 #include <functional>
@@ -48,6 +50,8 @@ class HoleAuditor {
   // Returns false if no block of the range is unaudited.
   bool RequestAudit(uint64_t first_block, uint64_t end_block);
   Task<> AuditAll();
+  // Drops every preserved block. SnapshotKeeper then imports the snapshots from the peers.
+  Task<> InvalidateSnapshots();
   // Audits one page of a block list. Returns the end of that page.
   Task<uint64_t> AuditPage(uint64_t first_block);
   // Returns a list that is not newer than this replica's commit seq.

@@ -33,14 +33,26 @@ void SnapshotKeeper::Start() {
   if (repair_task_.GetTaskCount() == 0) repair_task_.Spawn(RunRepairs());
 }
 
+Status SnapshotKeeper::CheckCanServeSnapshots() const {
+  if (core_.metadata.has_audited_holes) return core_.CheckCanServeData();
+  return MakeError(ErrorCode::kUnavailable, "replica {:016x} has not finished its audit of holes",
+                   core_.GetReplicaId());
+}
+
+SnapshotList SnapshotKeeper::ListSnapshots() const {
+  SnapshotList list = snapshots_.ListSnapshots();
+  for (SnapshotInfo& snapshot : list.snapshots)
+    snapshot.is_complete &= core_.metadata.has_audited_holes;
+  return list;
+}
+
 uint64_t SnapshotKeeper::CountDamagedSnapshots() const {
   if (!snapshots_.HasHadMarker()) return 0;
   const SnapshotSettings& settings = core_.metadata.layout.settings.snapshots;
-  return std::ranges::count_if(
-      snapshots_.ListSnapshots().snapshots, [&](const SnapshotInfo& snapshot) {
-        return (!snapshot.is_complete || damaged_blocks_.contains(snapshot.id)) &&
-               !settings.IsDeleted(snapshot.id, snapshot.marker.generation);
-      });
+  return std::ranges::count_if(ListSnapshots().snapshots, [&](const SnapshotInfo& snapshot) {
+    return (!snapshot.is_complete || damaged_blocks_.contains(snapshot.id)) &&
+           !settings.IsDeleted(snapshot.id, snapshot.marker.generation);
+  });
 }
 
 Task<> SnapshotKeeper::RunDeletions() {
@@ -62,7 +74,7 @@ Task<> SnapshotKeeper::RunRepairs() {
   Backoff retry_delay(50ms, kSnapshotCheckInterval);
   for (uint64_t snapshot_id = 0;;) {
     co_await Sleep(core_.loop, retry_delay.TakeDelay());
-    if (!core_.CanServeData()) continue;
+    if (!CheckCanServeSnapshots()) continue;
     const Status imported = co_await importer_.ImportIncompleteSnapshots(nullptr);
     if (!imported)
       spdlog::debug("volume {}: {}", core_.metadata.layout.name, imported.error().message);

@@ -25,6 +25,10 @@ class SnapshotKeeper {
   // A resync starts, and imports the snapshots itself.
   void Suspend() { repair_task_.CancelAll(); }
   SnapshotImporter& GetImporter() { return importer_; }
+  // Fails unless the replica can serve data, and has audited its holes.
+  Status CheckCanServeSnapshots() const;
+  // No snapshot is complete before the audit of the holes has ended.
+  SnapshotList ListSnapshots() const;
   // The snapshots that are incomplete, or have blocks that are known to be damaged.
   uint64_t CountDamagedSnapshots() const;
 

@@ -29,7 +29,7 @@ Task<Result<ListSnapshotsReply>> SnapshotService::Answer(ListSnapshotsRequest re
   if (!flushed) co_return std::unexpected(flushed.error());
   const VolumeLayout& layout = core_.metadata.layout;
   co_return ListSnapshotsReply{
-      snapshots_.ListSnapshots(), layout.generation, layout.settings.snapshots,
+      keeper_.ListSnapshots(), layout.generation, layout.settings.snapshots,
       request.checks_space && snapshots_.CheckReservation(), core_.metadata.has_audited_holes};
 }
 
@@ -40,7 +40,8 @@ Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotChangesRequest
                         request.first_block);
   }
   const bool has_end_snapshot = request.end_snapshot_id != 0;
-  Status status = co_await FlushThrough(has_end_snapshot ? 0 : request.end_seq - 1);
+  Status status = keeper_.CheckCanServeSnapshots();
+  if (status) status = co_await FlushThrough(has_end_snapshot ? 0 : request.end_seq - 1);
   if (!status) co_return std::unexpected(status.error());
   // Returns the seq at which the list ends. A deletion of its snapshot would move the end.
   const auto find_end_seq = [&]() -> Result<uint64_t> {
@@ -67,8 +68,9 @@ Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotChangesRequest
 Task<Result<ReadBlocksReply>> SnapshotService::Answer(ReadSnapshotRequest request) {
   if (Status valid = ValidateReadRanges(request.ranges, core_.log.GetBlockCount()); !valid)
     co_return std::unexpected(valid.error());
-  const Status flushed = co_await FlushThrough(0);
-  if (!flushed) co_return std::unexpected(flushed.error());
+  Status status = keeper_.CheckCanServeSnapshots();
+  if (status) status = co_await FlushThrough(0);
+  if (!status) co_return std::unexpected(status.error());
   Result<BlockData> data = co_await keeper_.ReadBlocks(request.snapshot_id, request.ranges);
   if (!data) co_return std::unexpected(data.error());
   co_return ReadBlocksReply{.data = std::move(*data)};

@@ -3,6 +3,7 @@
 #include "metadata/format_status.h"
 #include "replica/block_data.h"
 #include "tests/sim/checker/block_content.h"
+#include "tests/sim/cluster/snapshot_operator.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -177,6 +178,39 @@ TEST_P(LostChecksumTest, RepairDoesNotCopyAHoleBeforeItsAudit) {
     EXPECT_EQ(HashBlock(index, 0).hashes, HashBlock(kC, 0).hashes);
   }
   EXPECT_EQ(scenario_->ReadBlock(scenario_->Attach(kFirstGateway), 0), write_id_);
+}
+
+TEST_P(LostChecksumTest, P9MemberThatMissedACreationKeepsNoFalseHoleInTheSnapshot) {
+  StartCluster(kMinRunningFormatVersion);
+  OverwriteBlock(kA, 0, MakeHoleData());
+  RaiseFormatVersion();
+  // A follows the writer, but cannot audit, and the creation does not reach it.
+  Network& network = scenario_->GetNetwork();
+  const std::string name = scenario_->GetNode(kA).GetName();
+  const auto partition_from_peers = [&] {
+    for (const size_t index : {kB, kC})
+      network.Partition(name, scenario_->GetNode(index).GetName());
+  };
+  partition_from_peers();
+  network.Partition(name, "admin");
+  scenario_->StartNodes({kA});
+  scenario_->RunFor(30s);
+  Client& client = scenario_->Attach(kFirstGateway);
+  Simulation& simulation = scenario_->GetSimulation();
+  SnapshotOperator snapshots(*scenario_);
+  SnapshotOperator::Snapshot& snapshot =
+      *simulation.RunTask(snapshots.Create(scenario_->GetVolume())).value();
+  ASSERT_TRUE(simulation.RunTask(snapshots.Read(snapshot, GetMember(kB))));
+  scenario_->WriteBlock(client, 0);
+  network.HealAll();
+  partition_from_peers();
+  scenario_->RunFor(10s);
+  EXPECT_FALSE(simulation.RunTask(snapshots.Read(snapshot, GetMember(kA))));
+  EXPECT_EQ(scenario_->FetchReplicaStatus(kA).value().damaged_snapshot_count, 1);
+  network.HealAll();
+  scenario_->ChangeLayout();  // No controller sends A the layout that it has missed.
+  snapshots.CheckConvergence();
+  EXPECT_EQ(scenario_->GetEventCount("replica.snapshot_imported"), 1);
 }
 
 TEST_P(LostChecksumTest, S9ResyncKeepsTheLastIntactCopyUntilItCanBeMarkedDoubtful) {
