@@ -114,6 +114,13 @@ add_executable(walbd_store_bench bench/store_bench.cc)
 target_link_libraries(walbd_store_bench PRIVATE walbd_store CLI11::CLI11 nlohmann_json::nlohmann_json
                       walbd_jemalloc)
 
+add_library(walbd_block_table bench/full_node/block_table.cc)
+target_link_libraries(walbd_block_table PUBLIC walbd_load_generator walbd_store)
+add_executable(walbd_fill_store bench/full_node/fill_store.cc)
+target_link_libraries(walbd_fill_store PRIVATE walbd_block_table CLI11::CLI11 walbd_jemalloc)
+add_executable(walbd_full_node src/cli/main.cc bench/full_node/regenerating_device.cc)
+target_link_libraries(walbd_full_node PRIVATE walbd_cli walbd_block_table walbd_jemalloc)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()

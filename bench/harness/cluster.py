@@ -142,6 +142,8 @@ def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
     options = ["--gateways", topology.gateway_count, "--journal-size", topology.journal_mib * MIB,
                "--nodes", topology.node_count, *(["--base-port", base_port] if base_port else []),
                f"--encrypt-local={str(topology.is_encrypted).lower()}"]
+    if topology.store_mib:
+        options += ["--store-size", topology.store_mib * MIB]
     gateway_threads = topology.gateway_threads
     if topology.has_connection_per_volume:
         if "--connection-per-volume" in run_command([cluster.binary, "dev", "up", "--help"]):

@@ -43,11 +43,15 @@ class SteppedLoad:
         """Measures for the full duration. A `write_rate` of 0 selects a closed loop."""
         return self._run_step(self.context, write_rate)
 
+    @staticmethod
+    def scale_to_probe(seconds: float) -> float:
+        return seconds * PROBE_DURATION_FRACTION
+
     def probe(self, write_rate: float) -> Measurement:
         return self._run_step(replace(
             self.context, concurrent_command=None,
-            warmup_seconds=self.context.warmup_seconds * PROBE_DURATION_FRACTION,
-            duration_seconds=self.context.duration_seconds * PROBE_DURATION_FRACTION), write_rate)
+            warmup_seconds=self.scale_to_probe(self.context.warmup_seconds),
+            duration_seconds=self.scale_to_probe(self.context.duration_seconds)), write_rate)
 
     def replace_journal_contents(self) -> float:
         """Runs a closed loop until no journal holds the prefill. Returns its last writes/s."""

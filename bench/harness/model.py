@@ -47,6 +47,7 @@ class Topology:
 
     medium: str = "tmpfs"  # Or "disk", or "loop" for loop devices over tmpfs.
     journal_mib: int = DEFAULT_JOURNAL_MIB
+    store_mib: int | None = None  # None for the default of `dev up`.
     gateway_count: int = 1
     is_encrypted: bool = False  # Between the gateways and the stores, as on separate machines.
     has_connection_per_volume: bool = False

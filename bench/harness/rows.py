@@ -3,7 +3,8 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, gateway_restart, many_hosts, repairs, scenarios, single_node, tail_rows
+from . import (ceph, faults, full_node, gateway_restart, many_hosts, repairs, scenarios,
+               single_node, tail_rows)
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -35,6 +36,7 @@ REPAIR_LATENCY = (Target("p99_over_control", maximum=2), Target("write_p99_ms"),
 SINGLE_NODE = Topology(gateway_count=0, is_encrypted=True)
 # A node serves a third of the fleet load's reads: 10 for every 70 writes.
 NODE_LOAD = replace(FLEET_LOAD, read_percent=12.5)
+FULL_NODE_LOAD = replace(NODE_LOAD, volume_mib=100 * 1024)
 
 
 def build_node_row(name: str, title: str, load: Load = CLOSED_LOOP, medium: str = "tmpfs") -> Row:
@@ -102,6 +104,22 @@ ROWS = (
     build_node_row("node-sequential", "One node with 1 MiB sequential writes", SEQUENTIAL),
     build_node_row("loop-node-closed", "One node with 200 hosts in a closed loop", medium="loop"),
     build_node_row("disk-node-closed", "One node with 200 hosts in a closed loop", medium="disk"),
+    Row("full-node-p99", "node-p99 with 200 full volumes of 100 GiB",
+        full_node.measure_rate_at_latency_limit,
+        (Target("writes_per_second_at_1_ms"), Target("rate_over_small", minimum=0.9),
+         Target(single_node.LATENCY_METRIC, maximum=many_hosts.P99_LIMIT_MS),
+         Target("write_p99.9_ms"), Target("device_bytes_per_replica_byte", maximum=2.2),
+         Target("node_memory_gib"), Target("memory_over_budget", maximum=1)),
+        FULL_NODE_LOAD, SINGLE_NODE, size_divisor=1),
+    Row("full-node-closed", "The same in a closed loop", full_node.measure_closed_loop,
+        (Target("writes_per_second"), Target("rate_over_small", minimum=0.9),
+         Target("node_us_per_replica_write"), Target("small_node_us_per_replica_write"),
+         Target("device_bytes_per_replica_byte", maximum=2.2), Target("device_reads_per_read"),
+         Target("node_memory_gib")), FULL_NODE_LOAD, SINGLE_NODE, size_divisor=1),
+    Row("full-node-restart", "The same node, killed and started", full_node.measure_restarts,
+        (Target("restart_seconds", maximum=2), Target("full_journal_restart_seconds", maximum=2),
+         Target("unflushed_gib"), Target("device_reads_per_cold_read", maximum=2)),
+        FULL_NODE_LOAD, SINGLE_NODE, size_divisor=1),
     *build_device_rows("loop"),
     *build_device_rows("disk"),
 

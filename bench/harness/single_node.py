@@ -1,7 +1,7 @@
 """The rows in which one node, on cores of its own, gets its share of the fleet load."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
@@ -9,7 +9,7 @@ from .cluster import start_cluster
 from .load_generator import start_load
 from .many_hosts import SteppedLoad, is_overloaded, meets_latency_limit, search_rate
 from .model import MIB, BenchmarkError, Context, Measurement, Row
-from .processes import restrict_cores
+from .processes import Command, restrict_cores
 from .steady_state import compute_prefill_passes
 
 LATENCY_METRIC = "write_p99.5_ms"  # A write waits for two nodes.
@@ -33,31 +33,38 @@ def divide_cores(context: Context) -> tuple[list[int], list[int], list[int]]:
 
 
 @contextmanager
-def start_node_load(context: Context, row: Row) -> Iterator[SteppedLoad]:
+def start_node_load(context: Context, row: Row,
+                    fill_options: Command = ()) -> Iterator[SteppedLoad]:
+    """`fill_options` replace the prefill."""
     node_cores, client_cores, other_cores = divide_cores(context)
     load = replace(row.load, threads=len(client_cores))
     with restrict_cores(other_cores), start_cluster(context, row.topology, node_cores) as cluster:
         options = ["--config", cluster.config_path, "--only-node", cluster.node_names[0],
                    "--create", load.volume_count, "--size", load.volume_mib * MIB, "--keep",
                    "--read-back", "--poll-us", CLIENT_POLL_US,
-                   "--prefill-passes", compute_prefill_passes(context, cluster, load)]
+                   *(fill_options
+                     or ["--prefill-passes", compute_prefill_passes(context, cluster, load)])]
         with start_load(context, load, options, has_steps=True, cores=client_cores) as generator:
             generator.wait_for_stage("idle")
             yield SteppedLoad(context, cluster, load, generator)
 
 
-def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
-    with start_node_load(context, row) as load:
-        peak_rate = load.replace_journal_contents()
-        if context.write_rate:
-            result = load.measure(context.write_rate)
-            result.conditions["rate_sustained"] = not is_overloaded(result)
-        else:
-            result = search_rate(peak_rate, load.probe, load.measure, LATENCY_METRIC, SEARCH_RANGE)
-        load.finish(result)
+def search_node_rate(context: Context, load: SteppedLoad, peak_rate: float,
+                     measure: Callable[[float], Measurement]) -> Measurement:
+    if context.write_rate:
+        result = measure(context.write_rate)
+        result.conditions["rate_sustained"] = not is_overloaded(result)
+    else:
+        result = search_rate(peak_rate, load.probe, measure, LATENCY_METRIC, SEARCH_RANGE)
+    load.finish(result)
     result.metrics["writes_per_second_at_1_ms"] = (
         result.metrics["writes_per_second"] if meets_latency_limit(result, LATENCY_METRIC) else 0)
     return result
+
+
+def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
+    with start_node_load(context, row) as load:
+        return search_node_rate(context, load, load.replace_journal_contents(), load.measure)
 
 
 def measure_closed_loop(context: Context, row: Row) -> Measurement:

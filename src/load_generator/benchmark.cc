@@ -106,7 +106,7 @@ class Benchmark {
     uint64_t unit_count = 0;
     for (const VolumeDriver* driver : drivers_) {
       unit_count += driver->GetSpanBytes() / run_.workload.GetUnitSize();
-      if (run_.workload.verifies && unit_count > kMaxTrackedUnitCount) {
+      if (run_.workload.verifies && !run_.workload.is_filled && unit_count > kMaxTrackedUnitCount) {
         return MakeError(ErrorCode::kInvalidArgument,
                          "the volumes hold more than {} blocks, which is the limit of "
                          "verification: use --span to address a part of each volume",

@@ -35,12 +35,18 @@ void DataGenerator::Generate(uint64_t volume_index, uint64_t unit_index, uint64_
 
 std::optional<uint64_t> DataGenerator::DecodeVersion(uint64_t volume_index, uint64_t unit_index,
                                                      ByteSpan unit) const {
+  const std::optional<uint64_t> first_word = DecodeFirstWord(unit);
+  if (!first_word) return std::nullopt;
+  return *first_word ^ ComputeVersionMask(volume_index, unit_index);
+}
+
+std::optional<uint64_t> DataGenerator::DecodeFirstWord(ByteSpan unit) const {
   uint64_t first_word = 0;
   std::memcpy(&first_word, unit.data(), sizeof(first_word));
   std::array<uint8_t, kBlockSize> expected;  // NOLINT(*-member-init): Expand fills it.
   Expand(first_word, std::span(expected).first(unit.size()));
   if (std::memcmp(expected.data(), unit.data(), unit.size()) != 0) return std::nullopt;
-  return first_word ^ ComputeVersionMask(volume_index, unit_index);
+  return first_word;
 }
 
 uint64_t DataGenerator::ComputeVersionMask(uint64_t volume_index, uint64_t unit_index) const {

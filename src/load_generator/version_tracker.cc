@@ -37,11 +37,31 @@ bool VersionTracker::CompleteRead(uint64_t unit_index, uint64_t submit_time, uin
   return is_allowed;
 }
 
+std::optional<uint64_t> VersionTracker::FindWrittenUnit(uint64_t unit_index) const {
+  const auto entry = sparse_settled_versions_.lower_bound(unit_index);
+  if (entry == sparse_settled_versions_.end()) return std::nullopt;
+  return entry->first;
+}
+
+uint64_t VersionTracker::GetSettledVersion(uint64_t unit_index) const {
+  if (unit_index < settled_versions_.size()) return settled_versions_[unit_index];
+  const auto entry = sparse_settled_versions_.find(unit_index);
+  return entry == sparse_settled_versions_.end() ? kInitialVersion : entry->second;
+}
+
+void VersionTracker::SetSettledVersion(uint64_t unit_index, uint64_t version) {
+  if (unit_index < settled_versions_.size()) {
+    settled_versions_[unit_index] = version;
+  } else if (version != kInitialVersion) {
+    sparse_settled_versions_[unit_index] = version;
+  }
+}
+
 VersionTracker::ActiveUnit& VersionTracker::ActivateUnit(uint64_t unit_index) {
   const auto [entry, is_new] = active_units_.try_emplace(unit_index);
   if (is_new) {
     entry->second.candidates.push_back(
-        {.version = settled_versions_[unit_index], .completion_time = 0});
+        {.version = GetSettledVersion(unit_index), .completion_time = 0});
   }
   return entry->second;
 }
@@ -64,7 +84,7 @@ void VersionTracker::PruneCandidates(ActiveUnitMap::iterator entry) {
   candidates.erase(removed.begin(), removed.end());
   if (read_submit_times.empty() && candidates.size() == 1 &&
       candidates.front().completion_time != kNever) {
-    settled_versions_[entry->first] = candidates.front().version;
+    SetSettledVersion(entry->first, candidates.front().version);
     active_units_.erase(entry);
   }
 }

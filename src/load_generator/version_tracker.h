@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <vector>
 
 namespace walbd::bench {
@@ -23,6 +25,7 @@ inline constexpr uint64_t kInitialVersion = 0;
 // flight is never superseded, because a client may resend it after a reconnect.
 class VersionTracker {
  public:
+  // Units from `unit_count` on take memory only when they are written, and more time.
   explicit VersionTracker(uint64_t unit_count) : settled_versions_(unit_count) {}
 
   void BeginWrite(uint64_t unit_index, uint64_t version);
@@ -31,6 +34,9 @@ class VersionTracker {
   void BeginRead(uint64_t unit_index, uint64_t submit_time);
   // Returns whether the read was allowed to return `version`.
   bool CompleteRead(uint64_t unit_index, uint64_t submit_time, uint64_t version, uint64_t now);
+
+  // Returns the first written unit from `unit_index` on, which is at least `unit_count`.
+  std::optional<uint64_t> FindWrittenUnit(uint64_t unit_index) const;
 
   // The number of units with a request in flight or with more than one possible version.
   size_t GetActiveUnitCount() const { return active_units_.size(); }
@@ -51,6 +57,8 @@ class VersionTracker {
 
   using ActiveUnitMap = absl::flat_hash_map<uint64_t, ActiveUnit>;
 
+  uint64_t GetSettledVersion(uint64_t unit_index) const;
+  void SetSettledVersion(uint64_t unit_index, uint64_t version);
   ActiveUnit& ActivateUnit(uint64_t unit_index);
   // Supersedes the writes, other than `version`, that completed before `cutoff_time`.
   static void SupersedeCandidates(ActiveUnit& unit, uint64_t version, uint64_t cutoff_time,
@@ -59,6 +67,7 @@ class VersionTracker {
   void PruneCandidates(ActiveUnitMap::iterator entry);
 
   std::vector<uint64_t> settled_versions_;  // Valid for units that are not active.
+  absl::btree_map<uint64_t, uint64_t> sparse_settled_versions_;
   ActiveUnitMap active_units_;
 };
 

@@ -26,7 +26,8 @@ VolumeChecker::VolumeChecker(const Workload& workload, const DataGenerator& gene
       volume_index_(volume_index),
       unit_size_(workload.GetUnitSize()),
       verifies_(workload.verifies),
-      tracker_(verifies_ ? span_bytes / unit_size_ : 0) {}
+      is_filled_(workload.is_filled),
+      tracker_(verifies_ && !is_filled_ ? span_bytes / unit_size_ : 0) {}
 
 void VolumeChecker::BeginRequest(Request& request) {
   request.logical_time = ++logical_clock_;
@@ -69,7 +70,8 @@ void VolumeChecker::CheckUnit(const Request& request, uint64_t unit_index, ByteS
   std::optional<uint64_t> version = generator_.DecodeVersion(volume_index_, unit_index, unit);
   // Another unit's data decodes to a random version.
   if (version > logical_clock_) version.reset();
-  const bool may_be_initial = !version && (!target_.is_zeroed || IsAllZero(unit));
+  const bool may_be_initial = !version && (is_filled_ ? generator_.IsFiller(unit_index, unit)
+                                                      : !target_.is_zeroed || IsAllZero(unit));
   const uint64_t observed = version.value_or(may_be_initial ? kInitialVersion : kInvalidVersion);
   if (tracker_.CompleteRead(unit_index, request.logical_time, observed, logical_clock_)) {
     const bool is_known = version || target_.is_zeroed;

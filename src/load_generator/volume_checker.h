@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -30,6 +31,12 @@ class VolumeChecker {
   void GeneratePayload(const Request& request, std::span<uint8_t> payload) const;
   // Counts the verified, unverified and mismatched units of a read in `statistics`.
   void CompleteRequest(const Request& request, ByteSpan data, Statistics& statistics);
+  // Returns the first written offset from `offset` on. It needs Workload::is_filled.
+  std::optional<uint64_t> FindWrittenOffset(uint64_t offset) const {
+    return tracker_.FindWrittenUnit(offset / unit_size_).transform([this](uint64_t unit_index) {
+      return unit_index * unit_size_;
+    });
+  }
 
  private:
   void CheckUnit(const Request& request, uint64_t unit_index, ByteSpan unit,
@@ -40,6 +47,7 @@ class VolumeChecker {
   uint64_t volume_index_;
   uint64_t unit_size_;
   bool verifies_;
+  bool is_filled_;
   uint64_t logical_clock_ = 0;
   VersionTracker tracker_;
 };

@@ -11,6 +11,7 @@ namespace {
 
 // Prefill and read-back shrink their requests so that all volumes together stay near this.
 constexpr uint64_t kScanBytesInFlight = 32 * kMiB;
+constexpr uint64_t kMaxSampleCount = 4096;  // In the read-back of a filled volume.
 
 uint64_t GetScanRequestSize(size_t volume_count) {
   return std::clamp(std::bit_floor(kScanBytesInFlight / kScanDepth / volume_count), 16 * kKiB,
@@ -134,6 +135,8 @@ void VolumeDriver::IssueRequests(TimePoint now) {
   if (run_.phase == Phase::kConnect || now >= run_.phase_end.load()) return;
   if (run_.phase == Phase::kLoad) {
     IssueLoadRequests(now);
+  } else if (run_.workload.is_filled) {
+    IssueSampleReads(now);
   } else {
     IssueScanRequests(now);
   }
@@ -145,6 +148,15 @@ void VolumeDriver::IssueScanRequests(TimePoint now) {
     const uint64_t size = std::min(GetScanRequestSize(run_.volume_count), span_bytes_ - offset);
     scanned_bytes_ += size;
     StartRequest({.offset = offset, .size = size}, run_.phase == Phase::kReadBack, now, now);
+  }
+}
+
+void VolumeDriver::IssueSampleReads(TimePoint now) {
+  const uint64_t size = run_.workload.GetUnitSize();
+  while (GetInFlightCount() < kScanDepth && scanned_bytes_ < scan_total_bytes_) {
+    const std::optional<uint64_t> offset = checker_->FindWrittenOffset(scanned_bytes_);
+    scanned_bytes_ = offset.value_or(span_bytes_) + std::max(size, span_bytes_ / kMaxSampleCount);
+    if (offset) StartRequest({.offset = *offset, .size = size}, /*is_read=*/true, now, now);
   }
 }
 

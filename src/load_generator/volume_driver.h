@@ -86,6 +86,7 @@ class VolumeDriver final : public BlockClient::Observer {
 
   void IssueRequests(TimePoint now);
   void IssueScanRequests(TimePoint now);
+  void IssueSampleReads(TimePoint now);
   void IssueLoadRequests(TimePoint now);
   // Returns the time from which the next request's latency counts, if one is due.
   std::optional<TimePoint> TakeDueRequest(TimePoint now);

@@ -53,6 +53,8 @@ struct Workload {
   uint32_t burst_volume_count = 0;
   uint32_t burst_ms = 500;
 
+  // The volumes hold filler at the start, and the read-back samples the written blocks.
+  bool is_filled = false;
   double prefill_passes = 0;
   double warmup_seconds = 2;
   double duration_seconds = 15;

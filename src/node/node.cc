@@ -9,6 +9,7 @@
 #include "io/thread.h"
 #include "io/tls/revocation.h"
 #include "io/volatile_cache_device.h"
+#include "node/device_hook.h"
 #include "replica/background_budget.h"
 
 namespace walbd {
@@ -91,6 +92,8 @@ Status Node::StartStore(size_t index) {
     const NodeStoreOptions& disk = options_.stores[index];
     Result<std::unique_ptr<Device>> device =
         OpenFileDevice(store_loop, disk.path, disk.create_size);
+    if (device && WrapStoreDevice != nullptr)
+      device = WrapStoreDevice(store_loop, disk.path, std::move(*device));
     if (!device || !options_.volatile_cache) return device;
     return MakeVolatileCacheDevice(store_loop, std::move(*device));
   };

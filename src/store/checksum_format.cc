@@ -14,8 +14,7 @@ constexpr size_t kSectorSize = 512;
 constexpr size_t kSectorCount = kBlockSize / kSectorSize;
 constexpr size_t kSectorBodySize = kSectorSize - sizeof(uint32_t);
 constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
-constexpr size_t kSectorExtents = kGroupExtents / kSectorCount;
-constexpr size_t kMaxSectorEntries = 81;
+static_assert(kSectorExtents * kSectorCount == kGroupExtents);
 // Spreads a home page's version over the bits of its checksums.
 constexpr uint32_t kVersionMultiplier = 0x9e37'79b1;
 // A write raises a home page's version by one of these. They are powers of 2, so that each version

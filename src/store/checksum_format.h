@@ -12,6 +12,10 @@
 
 namespace walbd {
 
+// The extents that share a sector of a delta page, and the entries that it holds.
+inline constexpr size_t kSectorExtents = 4;
+inline constexpr size_t kMaxSectorEntries = 81;
+
 using ExtentChecksums = std::array<uint32_t, kExtentBlocks>;
 
 // Sets `count` checksums of an extent, starting at `index`.

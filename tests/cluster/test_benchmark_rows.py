@@ -33,7 +33,7 @@ def run_row(executable, directory):
                                                                "all_processes_counted")
         for condition in ("reads_verified", *load_conditions):
             assert result["conditions"][condition], condition
-        assert name.startswith("node-") or result["conditions"]["replicas_identical"]
+        assert "node-" in name or result["conditions"]["replicas_identical"]
         assert not list(directory.glob("walbd-bench-*"))
         return result, process.stdout.splitlines()[-1]
 
@@ -71,6 +71,14 @@ def test_single_node_is_pinned_and_serves_checked_reads(run_row, directory):
     assert 0 < metrics["reads_per_second"] < metrics["writes_per_second"] < 1400
     assert metrics["write_p99.5_ms"] >= metrics["write_p99_ms"] > 0
     assert metrics["device_bytes_per_replica_byte"] > 1
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_full_node_regenerates_checked_blocks_after_a_restart(run_row):
+    result, _ = run_row("full-node-p99", "--rate", 700, "--node-cores", 1, "--client-cores", 1)
+    metrics = result["metrics"]
+    assert 0 < metrics["reads_per_second"] < metrics["writes_per_second"] < 1400
+    assert metrics["device_reads_per_read"] > 1
 
 
 @pytest.mark.parametrize("name", [

@@ -110,6 +110,11 @@ void AddRunOptions(CLI::App& command, BenchOptions& options) {
   AddNumberOption(command, "--prefill-passes", workload.prefill_passes, 1, 1000,
                   "Write every block this many times first")
       ->excludes(prefill);
+  // Only for the device of bench/full_node, so --help omits it.
+  command.add_flag("--filled", workload.is_filled)
+      ->group("")
+      ->needs("--only-node")
+      ->excludes("--prefill", "--prefill-passes");
   AddNumberOption(command, "--warmup", workload.warmup_seconds, 0, kMaxDurationSeconds,
                   "Seconds before measuring");
   AddNumberOption(command, "--duration", workload.duration_seconds, kMinDurationSeconds,
