@@ -43,6 +43,18 @@ const VolumeLayout* FindSafeLayout(const VolumeStatus& volume,
   return is_none_accepted || std::ranges::all_of(layouts, is_covered) ? &*joint : nullptr;
 }
 
+// A flatten that any layout shows as complete is complete, and any layout may have led to a clone.
+void MergeCloneSettings(const std::vector<VolumeLayout>& layouts, CloneSettings& merged) {
+  for (const VolumeLayout& layout : layouts) {
+    const CloneSettings& other = layout.settings.clone;
+    if (!other.HasParent()) merged.ancestors.clear();
+    merged.is_flattening &= other.is_flattening;
+    for (const uint64_t id : other.cloned_snapshot_ids) {
+      if (!merged.HasBeenCloned(id)) merged.cloned_snapshot_ids.push_back(id);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
@@ -67,10 +79,12 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
       if (!snapshots.HasId(id)) snapshots.ids.push_back(id);
     }
   }
+  MergeCloneSettings(layouts, successor.settings.clone);
   // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a
   // VM take the volume.
   if (IsLayoutAccepted(volume, *safe_layout)) {
     successor.settings.handover = safe_layout->settings.handover;
+    successor.settings.rollback = safe_layout->settings.rollback;
     successor.settings.unsettled_handover = safe_layout->settings.unsettled_handover;
     successor.settings.unsettled_detach = safe_layout->settings.unsettled_detach;
     successor.settings.granted_gateways = safe_layout->settings.granted_gateways;

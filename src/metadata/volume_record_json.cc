@@ -61,6 +61,53 @@ SnapshotSettings ParseSnapshotSettings(JsonView json) {
   return settings;
 }
 
+// A member is the array [replica id, store id, address, role]. Field names would make up a third
+// of what a listing transfers and parses.
+Json FormatMembers(const std::vector<Member>& members) {
+  Json json = Json::array();
+  for (const Member& member : members) {
+    json.push_back(Json::array({FormatId(member.replica_id), FormatId(member.store.store_id),
+                                member.store.address, GetMemberRoleName(member.role)}));
+  }
+  return json;
+}
+
+std::vector<Member> ParseMembers(JsonView json) {
+  std::vector<Member> members;
+  for (const JsonView member : ParseArray(json)) {
+    members.push_back({ParseId(member.at(0)),
+                       {ParseId(member.at(1)), std::string(ParseString(member.at(2)))},
+                       ParseEnum<MemberRole>(member.at(3), kRoleNames)});
+  }
+  return members;
+}
+
+Json FormatCloneSettings(const CloneSettings& settings) {
+  Json json = {{"ancestors", Json::array()},
+               {"flattening", settings.is_flattening},
+               {"cloned_snapshots", Json::array()}};
+  for (const Ancestor& ancestor : settings.ancestors) {
+    json["ancestors"].push_back(Json::array({FormatId(ancestor.volume_id), ancestor.volume_name,
+                                             FormatId(ancestor.snapshot_id), ancestor.size_bytes,
+                                             FormatMembers(ancestor.members)}));
+  }
+  for (const uint64_t id : settings.cloned_snapshot_ids)
+    json["cloned_snapshots"].push_back(FormatId(id));
+  return json;
+}
+
+CloneSettings ParseCloneSettings(JsonView json) {
+  CloneSettings settings{.is_flattening = GetField(json, "flattening").get_bool()};
+  for (const JsonView ancestor : ParseArray(GetField(json, "ancestors"))) {
+    settings.ancestors.push_back({ParseId(ancestor.at(0)), std::string(ParseString(ancestor.at(1))),
+                                  ParseId(ancestor.at(2)), ParseUnsigned(ancestor.at(3)),
+                                  ParseMembers(ancestor.at(4))});
+  }
+  for (const JsonView id : ParseArray(GetField(json, "cloned_snapshots")))
+    settings.cloned_snapshot_ids.push_back(ParseId(id));
+  return settings;
+}
+
 Json FormatSettings(const VolumeSettings& settings) {
   Json json = {{"request_limit", FormatLimit(settings.request_limit)},
                {"byte_limit", FormatLimit(settings.byte_limit)},
@@ -74,6 +121,9 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
   if (settings.snapshots != SnapshotSettings())
     json["snapshots"] = FormatSnapshotSettings(settings.snapshots);
+  if (settings.clone != CloneSettings()) json["clone"] = FormatCloneSettings(settings.clone);
+  if (const std::optional<Rollback>& rollback = settings.rollback)
+    json["rollback"] = Json::array({FormatId(rollback->id), FormatId(rollback->snapshot_id)});
   return json;
 }
 
@@ -98,26 +148,22 @@ VolumeSettings ParseSettings(JsonView json) {
   }
   if (const auto snapshots = FindField(json, "snapshots"))
     settings.snapshots = ParseSnapshotSettings(*snapshots);
+  if (const auto clone = FindField(json, "clone")) settings.clone = ParseCloneSettings(*clone);
+  if (const auto rollback = FindField(json, "rollback"))
+    settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1))};
   return settings;
 }
 
 }  // namespace
 
-// A member is the array [replica id, store id, address, role]. Field names would make up a third
-// of what a listing transfers and parses.
 Json FormatFields(const VolumeRecord& record) {
   const VolumeLayout& layout = record.layout;
-  Json members = Json::array();
-  for (const Member& member : layout.members) {
-    members.push_back(Json::array({FormatId(member.replica_id), FormatId(member.store.store_id),
-                                   member.store.address, GetMemberRoleName(member.role)}));
-  }
   Json json = {{"name", layout.name},
                {"id", FormatId(layout.volume_id)},
                {"state", GetVolumeStateName(record.state)},
                {"generation", layout.generation},
                {"size_bytes", layout.size_bytes},
-               {"members", std::move(members)}};
+               {"members", FormatMembers(layout.members)}};
   if (layout.settings != VolumeSettings()) json["settings"] = FormatSettings(layout.settings);
   if (layout.signature != LayoutSignature()) {
     json["signature"] = Json::array(
@@ -146,13 +192,7 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   record.state = ParseEnum<VolumeState>(GetField(json, "state"), kStateNames);
   layout.generation = ParseUnsigned(GetField(json, "generation"));
   layout.size_bytes = ParseUnsigned(GetField(json, "size_bytes"));
-  for (const JsonView member : ParseArray(GetField(json, "members"))) {
-    Member& parsed = layout.members.emplace_back();
-    parsed.replica_id = ParseId(member.at(0));
-    parsed.store.store_id = ParseId(member.at(1));
-    parsed.store.address = ParseString(member.at(2));
-    parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
-  }
+  layout.members = ParseMembers(GetField(json, "members"));
   if (const auto inherited = FindField(json, "inherited_generation")) {
     layout.inherited_generation = ParseUnsigned(*inherited);
   }

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/clone_settings.h"
 #include "protocol/snapshot_settings.h"
 
 namespace walbd {
@@ -65,6 +66,8 @@ struct VolumeSettings {
   // controller/grant_settlement.h).
   std::optional<GrantRemoval> unsettled_detach;
   SnapshotSettings snapshots;
+  CloneSettings clone;
+  std::optional<Rollback> rollback;
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }
   // Whether the settlement of `unsettled_detach` may end a grant of `gateway_name`.
@@ -76,9 +79,11 @@ struct VolumeSettings {
     return handover && handover->destination_name == gateway_name;
   }
   // Whether every writer that `previous` admits is still admitted, with the same handover. If not,
-  // the writer must attach again, because the replicas decide on access when it attaches.
+  // the writer must attach again, because the replicas decide on access when it attaches. It also
+  // must when a clone loses its parent, so that a quorum has that layout before a hole means zeros.
   bool KeepsAccessOf(const VolumeSettings& previous) const {
-    return handover == previous.handover &&
+    return handover == previous.handover && (!rollback || rollback == previous.rollback) &&
+           clone.HasParent() == previous.clone.HasParent() &&
            (!unsettled_handover || unsettled_handover == previous.unsettled_handover) &&
            (!unsettled_detach || unsettled_detach == previous.unsettled_detach) &&
            std::ranges::includes(granted_gateways, previous.granted_gateways);
@@ -93,6 +98,8 @@ struct VolumeSettings {
     visit(2, self.unsettled_handover);
     visit(3, self.unsettled_detach);
     visit(80, self.snapshots);
+    visit(248, self.clone);
+    visit(249, self.rollback);
   }
 };
 

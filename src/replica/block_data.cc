@@ -7,38 +7,6 @@
 
 namespace walbd {
 
-void AppendBlock(std::vector<BlockRange>& ranges, uint64_t block) {
-  if (ranges.empty() || ranges.back().GetEnd() != block) ranges.push_back({.first = block});
-  ++ranges.back().count;
-}
-
-std::vector<uint64_t> ExpandRanges(std::span<const BlockRange> ranges) {
-  std::vector<uint64_t> blocks;
-  for (const BlockRange& range : ranges) {
-    for (uint64_t block = range.first; block < range.GetEnd(); ++block) blocks.push_back(block);
-  }
-  return blocks;
-}
-
-std::vector<std::vector<BlockRange>> SplitRanges(std::span<const BlockRange> ranges,
-                                                 uint64_t max_block_count) {
-  std::vector<std::vector<BlockRange>> batches;
-  uint64_t room = 0;
-  for (BlockRange range : ranges) {
-    while (range.count > 0) {
-      if (room == 0) {
-        batches.emplace_back();
-        room = max_block_count;
-      }
-      const auto count = static_cast<uint32_t>(std::min<uint64_t>(room, range.count));
-      batches.back().push_back({range.first, count});
-      range = {range.first + count, range.count - count};
-      room -= count;
-    }
-  }
-  return batches;
-}
-
 Status ValidateReadRanges(std::span<const BlockRange> ranges, uint64_t block_count) {
   const auto is_valid = [block_count](const BlockRange& range) {
     return range.count > 0 && range.IsWithin(block_count);

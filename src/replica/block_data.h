@@ -1,6 +1,6 @@
 #pragma once
 
-// Operations on lists of blocks and their content.
+// Operations on the content of lists of blocks.
 
 #include <cstdint>
 #include <optional>
@@ -9,18 +9,10 @@
 
 #include "base/checksum.h"
 #include "base/result.h"
+#include "protocol/block_ranges.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
-
-// Appends `block` to `ranges`, extending the last range if it is adjacent.
-void AppendBlock(std::vector<BlockRange>& ranges, uint64_t block);
-
-std::vector<uint64_t> ExpandRanges(std::span<const BlockRange> ranges);
-
-// Returns the blocks of `ranges`, in order, in batches of at most `max_block_count`.
-std::vector<std::vector<BlockRange>> SplitRanges(std::span<const BlockRange> ranges,
-                                                 uint64_t max_block_count);
 
 // Checks the ranges of a ReadBlocksRequest to a replica of `block_count` blocks.
 Status ValidateReadRanges(std::span<const BlockRange> ranges, uint64_t block_count);
