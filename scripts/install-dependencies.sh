@@ -60,6 +60,7 @@ test_packages=(
   libgmock-dev
   libgtest-dev
   libnbd-bin
+  libreaderwriterqueue-dev # For release 0.3, which the upgrade tests build.
   libvirt-clients
   libvirt-daemon # Only executables. The services are in libvirt-daemon-system.
   libvirt-daemon-driver-qemu
