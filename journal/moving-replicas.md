@@ -85,10 +85,12 @@ during each 5 s run, which took 2.9 to 4.0 s. The machine was overloaded (load a
 | One disk could not be drained | A draining key for the store's id. `Topology` merges it into the store's mode, so no policy changed. | A key for the address, which would drain the disk that replaces it. |
 | A resize failed beside empty large stores | It plans a move for each replica that lacks room, and starts them only if all have a target. | |
 | Three overcommitted stores filled while three stayed empty | Above 60% allocated, the replica with the most data moves to a store that stays 10 points lower. | One score from reserved and allocated space: the moves of the two could undo each other. |
+| A rebuild put a database on a slow disk | The class is in the layout's settings, so a catalog rebuild keeps it. A repair waits for room in the class. A volume without a class may use any store. | A default class for such volumes: labelling every disk of a running cluster would leave them with no store for a repair. |
+| Busy volumes shared three stores | Each replica reports its blocks per second, and each store its utilization. A store is judged by the rates of the volumes that the records give it, at its class's mean cost for a block. | A store's own utilization: its five-minute average lags behind a move, so too much would leave. Rates alone: a nearly idle cluster would copy data for no gain. |
 | Steady creation and deletion postponed balancing for good | They postpone it for at most five delays in a row. | |
 | Nine simultaneous creations failed where ten fit (one of four simulated seeds) | In a nearly full cluster they take turns under an etcd lease. | Retries: creations that chose from one survey can leave the free space on two nodes. |
 
 The first version of the fourth row moved nothing in its test. It ignored the 27 MiB that each replica reserves besides its size, so a store with six volumes of 160 MiB in 984 MiB
 did not count as overcommitted, and filled up.
 
-Not done: balancing by load, device classes, and `fstrim` on a full store ([open](bugs/overcommit_full.md)).
+Not done: `fstrim` on a full store ([open](bugs/overcommit_full.md)).

@@ -348,7 +348,8 @@ Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey
           .PlaceReplicas(loop, {.size_bytes = layout.size_bytes,
                                 .replica_count = kReplicaCount - 1,
                                 .peer_store_ids = {plan.survivor.store.store_id},
-                                .purpose = PlacementPurpose::kRepair});
+                                .purpose = PlacementPurpose::kRepair,
+                                .device_class = layout.settings.device_class});
   if (!new_members) {
     return MakeError(new_members.error().code, "cannot place new replicas of volume {}: {}",
                      layout.name, new_members.error().message);

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "metadata/records.h"
 
 namespace walbd {
 namespace {
@@ -31,6 +32,7 @@ Status SettingsChange::Validate() const {
                      "--bandwidth of {} bytes per second is below the minimum of {} KiB", rate,
                      kMinBytesPerSecond / kKiB);
   }
+  if (device_class && !device_class->empty()) return ValidateName("device class", *device_class);
   return {};
 }
 
@@ -42,6 +44,7 @@ Status SettingsChange::ValidateForNewVolume() const {
 
 Status SettingsChange::ApplyTo(VolumeSettings& settings) const {
   settings.is_read_only = is_read_only.value_or(settings.is_read_only);
+  settings.device_class = device_class.value_or(settings.device_class);
   if (Status applied = ApplyLimit(request_limit, "--iops", settings.request_limit); !applied) {
     return applied;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "base/result.h"
 #include "protocol/volume_settings.h"
@@ -29,6 +30,7 @@ struct SettingsChange {
   Limit request_limit;
   Limit byte_limit;
   std::optional<bool> is_read_only;
+  std::optional<std::string> device_class;  // Empty for any store.
 };
 
 }  // namespace walbd

@@ -5,6 +5,7 @@
 
 #include "admin/audit_batch.h"
 #include "controller/attachment_admin.h"
+#include "controller/device_class.h"
 #include "controller/settings_update.h"
 #include "io/concurrency.h"
 #include "metadata/catalog.h"
@@ -46,6 +47,10 @@ Task<Result<VolumeLayout>> ChangeSettings(ClusterAccess cluster,
   if (sets_read_only) {
     const Status waited = co_await WaitForReturningClient(cluster, operation.name);
     if (!waited) co_return std::unexpected(waited.error());
+  }
+  if (const std::string name = operation.settings.device_class.value_or(""); !name.empty()) {
+    const Status is_usable = co_await CheckDeviceClass(cluster.metadata, name);
+    if (!is_usable) co_return std::unexpected(is_usable.error());
   }
   const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
     const Status allowed = sets_read_only && !settings.is_read_only

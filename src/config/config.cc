@@ -126,6 +126,7 @@ class SectionReader {
     table.RequireKeys({"path"});
     table.ReadString("path", StorePath(store.path));
     table.ReadString("restore_label", StoreName("restore label", store.restore_label));
+    table.ReadString("class", StoreName("device class", store.device_class));
     table.ReadSize("size", store.create_size, kMinJournalSize);
     table.ReadSize("journal_size", store.journal_size, kMinJournalSize);
     store.listen_address = fmt::format("127.0.0.1:{}", kDefaultStorePort + stores.size());

@@ -7,6 +7,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/catalog_confirmation.h"
+#include "controller/device_class.h"
 #include "controller/kept_replicas.h"
 #include "controller/unrecorded_replicas.h"
 #include "io/concurrency.h"
@@ -103,6 +104,18 @@ void WarnOfSharedRacks(const Topology& topology, ClusterStatus& status) {
   if (volume_count == 0) return;
   status.warnings.push_back(fmt::format(
       "{} volumes have two replicas in one rack, whose loss would stop them", volume_count));
+}
+
+void WarnOfOtherClasses(const Topology& topology, ClusterStatus& status) {
+  const auto is_misplaced = [&](const VolumeStatus& volume) {
+    return FindMemberOfOtherClass(topology, volume.record.layout).has_value();
+  };
+  const auto first = std::ranges::find_if(status.volumes, is_misplaced);
+  if (first == status.volumes.end()) return;
+  status.warnings.push_back(fmt::format(
+      "{} volumes, such as {}, have a replica outside their device class; it moves when a store "
+      "of that class has room",
+      std::ranges::count_if(status.volumes, is_misplaced), first->record.layout.name));
 }
 
 bool IsListed(const VolumeRecord& record) {
@@ -278,6 +291,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   co_await ReassessVolumes(cluster, topology, status.volumes);
   co_await DropDeletedVolumes(catalog, status.volumes);
   WarnOfSharedRacks(topology, status);
+  WarnOfOtherClasses(topology, status);
   AddGatewayReports(status.gateways, status.volumes);
   Result<CatalogStatus> catalog_status =
       co_await ReadCatalogStatus(cluster.metadata, status, topology, survey);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/device_class.h"
+
 namespace walbd {
 namespace {
 
@@ -12,6 +14,14 @@ constexpr size_t kMaxTriedVolumesPerStore = 16;
 // kMinReliefGain below it. That margin keeps growing volumes from moving back and forth.
 constexpr double kReliefFraction = 0.6;
 constexpr double kMinReliefGain = 0.1;
+// A store is overloaded above this utilization, if its load is also this far above its class's
+// mean.
+constexpr double kOverloadUtilization = 0.5;
+constexpr double kOverloadRatio = 1.25;
+// A move leaves its target below this share of that load, so that varying rates cause no moves.
+constexpr double kTargetLoadShare = 0.88;
+// A volume with less of a store's load is not worth a copy.
+constexpr double kMinMovedLoadShare = 0.005;
 
 using Locations = std::array<const StoreLocation*, kReplicaCount>;
 
@@ -42,8 +52,10 @@ PlannedMove MakeMove(const VolumeRecord& record, size_t member_index, MoveReason
 
 PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t replica_id,
                                         PlacementPurpose purpose) {
-  PlacementRequest request{
-      .size_bytes = layout.size_bytes, .purpose = purpose, .volume_id = layout.volume_id};
+  PlacementRequest request{.size_bytes = layout.size_bytes,
+                           .purpose = purpose,
+                           .volume_id = layout.volume_id,
+                           .device_class = layout.settings.device_class};
   for (const Member& member : layout.members) {
     if (member.replica_id == replica_id) {
       request.replaced_store_id = member.store.store_id;
@@ -85,17 +97,18 @@ MovePlanner::Store* MovePlanner::FindStore(uint64_t store_id) {
 
 void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   const std::vector<Member>& members = record.layout.members;
-  const uint64_t data_bytes = placer_.GetDataBytes(record.layout.volume_id);
+  MovableVolume volume{.record = &record, .usage = placer_.GetUsage(record.layout.volume_id)};
+  volume.reserved_bytes = record.layout.size_bytes + volume.usage.snapshot_reserved_bytes;
   for (const Member& member : members) {
     Store* store = FindStore(member.store.store_id);
     if (store == nullptr || (record.move && record.move->replica_id == member.replica_id)) continue;
-    store->reserved_bytes += record.layout.size_bytes;
-    store->allocated_bytes += data_bytes;
+    store->reserved_bytes += volume.reserved_bytes;
+    store->allocated_bytes += volume.usage.data_bytes;
+    store->blocks_per_second += volume.usage.blocks_per_second;
     ++store->replica_count;
   }
   if (!is_movable) return;
   WALBD_CHECK(members.size() == kReplicaCount);
-  MovableVolume volume{.record = &record, .data_bytes = data_bytes};
   std::optional<size_t> draining_index;
   for (size_t index = 0; index < kReplicaCount; ++index) {
     volume.locations[index] = topology_.FindStore(members[index].store.store_id);
@@ -105,6 +118,10 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   }
   if (draining_index) {
     drain_moves_.push_back(MakeMove(record, *draining_index, MoveReason::kDrain));
+    return;
+  }
+  if (const std::optional<size_t> index = FindMemberOfOtherClass(topology_, record.layout)) {
+    class_moves_.push_back(MakeMove(record, *index, MoveReason::kClass));
     return;
   }
   for (const Member& member : members) {
@@ -132,7 +149,8 @@ bool MovePlanner::CanTakeReplica(const MovableVolume& volume, const Store& sourc
                                  const Store& target) {
   const Locations& members = volume.locations;
   const size_t index = std::ranges::find(members, source.location) - members.begin();
-  return volume.record->layout.size_bytes <= target.free_bytes &&
+  return volume.reserved_bytes <= target.free_bytes &&
+         target.location->record.device_class == source.location->record.device_class &&
          CountSharing(members, index, *target.location, &StoreLocation::node_index) == 0 &&
          CountSharing(members, index, *target.location, &StoreLocation::rack_index) <=
              CountSharedRacks(members, index);
@@ -143,12 +161,14 @@ PlannedMove MovePlanner::CommitBalancingMove(MovableVolume& volume, Store& sourc
       std::ranges::find(volume.locations, source.location) - volume.locations.begin();
   PlannedMove planned = MakeMove(*volume.record, index, MoveReason::kBalance);
   planned.placement.required_store_id = target.location->record.store.store_id;
-  const uint64_t size_bytes = volume.record->layout.size_bytes;
+  const uint64_t size_bytes = volume.reserved_bytes;
   source.reserved_bytes -= size_bytes;
-  source.allocated_bytes -= volume.data_bytes;
+  source.allocated_bytes -= volume.usage.data_bytes;
+  source.blocks_per_second -= volume.usage.blocks_per_second;
   --source.replica_count;
   target.reserved_bytes += size_bytes;
-  target.allocated_bytes += volume.data_bytes;
+  target.allocated_bytes += volume.usage.data_bytes;
+  target.blocks_per_second += volume.usage.blocks_per_second;
   ++target.replica_count;
   target.free_bytes -= size_bytes;
   volume.record = nullptr;
@@ -180,14 +200,14 @@ std::vector<PlannedMove> MovePlanner::PlanSpaceRelief() {
 std::optional<PlannedMove> MovePlanner::PlanReliefMove(Store& source,
                                                        std::span<Store* const> targets) {
   std::ranges::stable_sort(source.volume_indexes, std::greater(),
-                           [this](size_t index) { return volumes_[index].data_bytes; });
+                           [this](size_t index) { return volumes_[index].usage.data_bytes; });
   const double max_fraction = source.GetAllocatedFraction() - kMinReliefGain;
   for (const size_t index : source.volume_indexes) {
     MovableVolume& volume = volumes_[index];
-    if (volume.record == nullptr || volume.data_bytes == 0) continue;
+    if (volume.record == nullptr || volume.usage.data_bytes == 0) continue;
     for (Store* target : targets) {
       if (target->GetAllocatedFraction() >= max_fraction) break;
-      if (target->GetAllocatedFraction(volume.data_bytes) <= max_fraction &&
+      if (target->GetAllocatedFraction(volume.usage.data_bytes) <= max_fraction &&
           CanTakeReplica(volume, source, *target)) {
         return CommitBalancingMove(volume, source, *target);
       }
@@ -226,16 +246,77 @@ std::vector<PlannedMove> MovePlanner::PlanRebalancing(EventLoop& loop, double to
     volume.record = nullptr;
   }
 
+  std::map<std::string, std::vector<Store*>> stores_by_class;
+  for (Store& store : stores_) {
+    if (store.is_eligible) stores_by_class[store.location->record.device_class].push_back(&store);
+  }
+  for (const auto& [name, stores] : stores_by_class) PlanLoadRelief(stores, moves);
+  for (const auto& [name, stores] : stores_by_class) PlanBalancing(loop, stores, tolerance, moves);
+  return moves;
+}
+
+// A store's measured utilization lags for minutes behind a move. So it only sets the cost of a
+// block for the whole class, which no move changes, and each store is judged by the volumes that it
+// has.
+void MovePlanner::PlanLoadRelief(std::vector<Store*> stores, std::vector<PlannedMove>& moves) {
+  const auto get_load = [](const Store* store) {
+    return static_cast<double>(store->blocks_per_second);
+  };
+  double total_load = 0;
+  double total_utilization = 0;
+  for (const Store* store : stores) {
+    total_load += get_load(store);
+    total_utilization += placer_.GetUtilization(store->location->record.store.store_id);
+  }
+  if (total_utilization == 0) return;
+  const double overload =
+      total_load * std::max(kOverloadUtilization / total_utilization,
+                            kOverloadRatio / static_cast<double>(stores.size()));
+  for (Store* store : stores) store->max_blocks_per_second = overload * kTargetLoadShare;
+  std::ranges::stable_sort(stores, {}, get_load);
+  while (moves.size() < kMaxPlannedMoves && !stores.empty() && get_load(stores.back()) > overload) {
+    std::optional<PlannedMove> planned = PlanLoadMove(*stores.back(), stores);
+    if (!planned) {
+      stores.pop_back();
+      continue;
+    }
+    moves.push_back(std::move(*planned));
+    std::ranges::stable_sort(stores, {}, get_load);
+  }
+}
+
+// The volume with the most load for its data is tried first, because it gives the earliest relief.
+std::optional<PlannedMove> MovePlanner::PlanLoadMove(Store& source,
+                                                     std::span<Store* const> targets) {
+  std::ranges::stable_sort(source.volume_indexes, std::greater(), [this](size_t index) {
+    const VolumeUsage& usage = volumes_[index].usage;
+    return static_cast<double>(usage.blocks_per_second) /
+           static_cast<double>(usage.data_bytes + kGiB);
+  });
+  const double min_load = kMinMovedLoadShare * static_cast<double>(source.blocks_per_second);
+  for (const size_t index : source.volume_indexes) {
+    MovableVolume& volume = volumes_[index];
+    if (volume.record == nullptr || static_cast<double>(volume.usage.blocks_per_second) < min_load)
+      continue;
+    for (Store* target : targets) {
+      if (!target->CanTakeLoad(volume.usage.blocks_per_second)) break;
+      if (!target->MayFillUp(volume.reserved_bytes, volume.usage.data_bytes) &&
+          CanTakeReplica(volume, source, *target)) {
+        return CommitBalancingMove(volume, source, *target);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void MovePlanner::PlanBalancing(EventLoop& loop, std::vector<Store*> stores, double tolerance,
+                                std::vector<PlannedMove>& moves) {
   double total_reserved_bytes = 0;
   double total_reservable_bytes = 0;
-  std::vector<Store*> stores;
-  for (Store& store : stores_) {
-    if (!store.is_eligible) continue;
-    total_reserved_bytes += static_cast<double>(store.reserved_bytes);
-    total_reservable_bytes += static_cast<double>(store.location->record.reservable_bytes);
-    stores.push_back(&store);
+  for (const Store* store : stores) {
+    total_reserved_bytes += static_cast<double>(store->reserved_bytes);
+    total_reservable_bytes += static_cast<double>(store->location->record.reservable_bytes);
   }
-  if (stores.empty()) return moves;
   const double mean = total_reserved_bytes / total_reservable_bytes;
   const auto get_fraction = [](const Store* store) { return store->GetReservedFraction(); };
   std::ranges::stable_sort(stores, {}, get_fraction);
@@ -256,7 +337,6 @@ std::vector<PlannedMove> MovePlanner::PlanRebalancing(EventLoop& loop, double to
     moves.push_back(std::move(*planned));
     std::ranges::stable_sort(stores, {}, get_fraction);
   }
-  return moves;
 }
 
 std::optional<PlannedMove> MovePlanner::PlanBalancingMove(EventLoop& loop, Store& source,
@@ -266,12 +346,13 @@ std::optional<PlannedMove> MovePlanner::PlanBalancingMove(EventLoop& loop, Store
   for (size_t count = 0; count < std::min(indexes.size(), kMaxTriedVolumesPerStore); ++count) {
     std::swap(indexes[count], indexes[count + (loop.GenerateRandom() % (indexes.size() - count))]);
     MovableVolume& volume = volumes_[indexes[count]];
-    const uint64_t size_bytes = volume.record->layout.size_bytes;
+    const uint64_t size_bytes = volume.reserved_bytes;
     const double source_fraction = source.GetFraction(source.reserved_bytes - size_bytes);
     for (Store* target : targets) {
       if (target->GetReservedFraction() >= source_fraction) break;
       if (target->GetFraction(target->reserved_bytes + size_bytes) <= source_fraction &&
-          !target->MayFillUp(size_bytes, volume.data_bytes) &&
+          !target->MayFillUp(size_bytes, volume.usage.data_bytes) &&
+          target->CanTakeLoad(volume.usage.blocks_per_second) &&
           CanTakeReplica(volume, source, *target)) {
         return CommitBalancingMove(volume, source, *target);
       }

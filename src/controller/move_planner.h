@@ -3,15 +3,19 @@
 // Chooses intact replicas to move. A planner lives for one survey and keeps no state: what it needs
 // to know about earlier moves is in the volume records.
 //
-// Every move reduces, in this order, the replicas on draining nodes, the replicas that share a node
-// or a rack, the allocation of a store that may fill up, or the sum of reserved_bytes^2 /
-// reservable_bytes over the stores, and a move of a later kind never undoes an earlier kind. So the
-// moves end.
+// Every move reduces, in this order, the replicas on draining nodes, those outside their device
+// class, those that share a node or a rack, the allocation of a store that may fill up, the load of
+// an overloaded store, or the sum of reserved_bytes^2 / reservable_bytes over the stores. A move of
+// a later kind never undoes an earlier kind. So the moves end. The last three kinds stay within the
+// stores of one class.
 
 #include <array>
 #include <cstdint>
+#include <limits>
+#include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "controller/placement.h"
@@ -44,11 +48,14 @@ class MovePlanner {
 
   // One move for each volume with a replica on a draining node.
   const std::vector<PlannedMove>& GetDrainMoves() const { return drain_moves_; }
+  // One move for each other volume with a replica outside its device class.
+  const std::vector<PlannedMove>& GetClassMoves() const { return class_moves_; }
   // Returns moves that take data off overcommitted stores before they fill up. To be called at most
   // once, before PlanRebalancing.
   std::vector<PlannedMove> PlanSpaceRelief();
-  // Returns moves that separate replicas, then moves that bring the stores' reserved fractions to
-  // within `tolerance` of their mean, as a fraction of that mean. To be called once.
+  // Returns moves that separate replicas, then moves that take busy volumes off overloaded stores,
+  // then moves that bring the stores' reserved fractions to within `tolerance` of their class's
+  // mean, as a fraction of that mean. To be called once.
   std::vector<PlannedMove> PlanRebalancing(EventLoop& loop, double tolerance);
 
  private:
@@ -60,6 +67,9 @@ class MovePlanner {
     uint64_t replica_overhead_bytes = 0;
     uint64_t free_bytes = 0;
     uint64_t capacity_bytes = 0;
+    uint64_t blocks_per_second = 0;  // By the records too.
+    // The most that a move may raise `blocks_per_second` to.
+    double max_blocks_per_second = std::numeric_limits<double>::infinity();
     bool is_eligible = false;            // It may receive a move. Others only give up data.
     std::vector<size_t> volume_indexes;  // Into `volumes_`.
 
@@ -68,6 +78,11 @@ class MovePlanner {
              static_cast<double>(location->record.reservable_bytes);
     }
     double GetReservedFraction() const { return GetFraction(reserved_bytes); }
+    bool CanTakeLoad(uint64_t added_blocks_per_second) const {
+      return added_blocks_per_second == 0 ||
+             static_cast<double>(blocks_per_second + added_blocks_per_second) <=
+                 max_blocks_per_second;
+    }
     // The parameters of these describe one further replica, if they are not zero.
     double GetAllocatedFraction(uint64_t added_data_bytes = 0) const;
     // Whether it would be overcommitted, and much of it allocated.
@@ -77,16 +92,24 @@ class MovePlanner {
   struct MovableVolume {
     const VolumeRecord* record = nullptr;  // Null once it has a move.
     std::array<const StoreLocation*, kReplicaCount> locations{};
-    uint64_t data_bytes = 0;
+    uint64_t reserved_bytes = 0;  // With its snapshots.
+    VolumeUsage usage;
   };
 
   Store* FindStore(uint64_t store_id);
-  // Whether `target` has room for the replica that `source` has, and would add no shared rack.
+  // Whether `target` has room for the replica that `source` has, is of the same class, and would
+  // add no shared rack.
   static bool CanTakeReplica(const MovableVolume& volume, const Store& source, const Store& target);
   // Accounts for the move, and returns it.
   static PlannedMove CommitBalancingMove(MovableVolume& volume, Store& source, Store& target);
   // `targets` is in ascending order of allocated fraction.
   std::optional<PlannedMove> PlanReliefMove(Store& source, std::span<Store* const> targets);
+  // Both append to `moves`. `stores` are the eligible ones of one class.
+  void PlanLoadRelief(std::vector<Store*> stores, std::vector<PlannedMove>& moves);
+  void PlanBalancing(EventLoop& loop, std::vector<Store*> stores, double tolerance,
+                     std::vector<PlannedMove>& moves);
+  // `targets` is in ascending order of load.
+  std::optional<PlannedMove> PlanLoadMove(Store& source, std::span<Store* const> targets);
   std::optional<PlannedMove> PlanSeparation(const MovableVolume& volume) const;
   // `targets` is in ascending order of reserved fraction.
   std::optional<PlannedMove> PlanBalancingMove(EventLoop& loop, Store& source,
@@ -99,6 +122,7 @@ class MovePlanner {
   size_t rack_count_ = 0;
   std::vector<MovableVolume> volumes_;
   std::vector<PlannedMove> drain_moves_;
+  std::vector<PlannedMove> class_moves_;
 };
 
 }  // namespace walbd

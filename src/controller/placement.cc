@@ -19,6 +19,10 @@ constexpr Duration kRefusalLifetime = std::chrono::minutes(5);
 // Copies leave this much of an overcommitted store to the writes of its volumes.
 constexpr uint64_t kFreeSpacePercent = 5;
 
+uint64_t GetDataBytes(const ReplicaStatus& replica) {
+  return replica.allocated_bytes + replica.snapshot_allocated_bytes;
+}
+
 }  // namespace
 
 uint64_t GenerateId(EventLoop& loop) { return std::max<uint64_t>(loop.GenerateRandom(), 1); }
@@ -29,6 +33,7 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     store.node_index = location.node_index;
     store.rack_index = location.rack_index;
     store.node_mode = location.node_mode;
+    store.device_class = location.record.device_class;
     const GetStatusReply* reply = survey.FindReply(store_id);
     if (reply == nullptr) continue;
     const StoreStatistics& statistics = reply->statistics;
@@ -39,25 +44,30 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     store.surveyed_reserved_bytes = statistics.reserved_bytes;
     const auto rate = static_cast<double>(reply->recent_blocks_per_second);
     store.load_factor += kLoadWeight * rate / (rate + kHalfLoadBlocksPerSecond);
+    store.utilization = reply->recent_busy_per_mille / 1000.0;
     store.statistics = statistics;
     for (const ReplicaStatus& replica : reply->replicas) {
       if (replica.state == ReplicaState::kSuspect) continue;
-      uint64_t& data_bytes = data_bytes_by_volume_[replica.volume_id];
-      data_bytes = std::max(data_bytes, replica.allocated_bytes);
+      VolumeUsage& usage = usage_by_volume_[replica.volume_id];
+      usage = {std::max(usage.data_bytes, GetDataBytes(replica)),
+               std::max(usage.snapshot_reserved_bytes, replica.snapshot_reserved_bytes),
+               std::max(usage.blocks_per_second, replica.recent_blocks_per_second)};
     }
   }
   for (Store& store : stores_) {
     if (!store.is_candidate) continue;
     for (const ReplicaStatus& replica : survey.FindReply(store.address.store_id)->replicas) {
       if (replica.state != ReplicaState::kResyncing) continue;
-      store.statistics.allocated_bytes += GetDataBytes(replica.volume_id) - replica.allocated_bytes;
+      const VolumeUsage usage = GetUsage(replica.volume_id);
+      store.statistics.allocated_bytes += usage.data_bytes - GetDataBytes(replica);
+      store.reserved_bytes += usage.snapshot_reserved_bytes - replica.snapshot_reserved_bytes;
     }
   }
 }
 
-uint64_t Placer::GetDataBytes(uint64_t volume_id) const {
-  const auto entry = data_bytes_by_volume_.find(volume_id);
-  return entry == data_bytes_by_volume_.end() ? 0 : entry->second;
+VolumeUsage Placer::GetUsage(uint64_t volume_id) const {
+  const auto entry = usage_by_volume_.find(volume_id);
+  return entry == usage_by_volume_.end() ? VolumeUsage() : entry->second;
 }
 
 uint64_t GetReservationBytes(const StoreStatistics& statistics, uint64_t size_bytes) {
@@ -124,11 +134,12 @@ Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
     peers.push_back(store);
     members.push_back({.replica_id = GenerateId(loop), .store = store->address});
     Store& chosen = *FindStore(store->address.store_id);
-    const uint64_t data_bytes = GetDataBytes(request.volume_id);
-    chosen.reserved_bytes += GetReservationBytes(chosen.statistics, request.size_bytes);
+    const VolumeUsage usage = GetUsage(request.volume_id);
+    chosen.reserved_bytes +=
+        GetReservationBytes(chosen.statistics, request.size_bytes) + usage.snapshot_reserved_bytes;
     ++chosen.statistics.replica_count;
-    chosen.statistics.allocated_bytes += data_bytes;
-    data_bytes_by_placed_replica_[members.back().replica_id] = data_bytes;
+    chosen.statistics.allocated_bytes += usage.data_bytes;
+    usage_by_placed_replica_[members.back().replica_id] = usage;
   }
   return members;
 }
@@ -136,9 +147,11 @@ Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
 void Placer::ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes) {
   for (const Member& member : members) {
     Store& store = *FindStore(member.store.store_id);
-    store.reserved_bytes -= GetReservationBytes(store.statistics, size_bytes);
+    const VolumeUsage& usage = usage_by_placed_replica_[member.replica_id];
+    store.reserved_bytes -=
+        GetReservationBytes(store.statistics, size_bytes) + usage.snapshot_reserved_bytes;
     --store.statistics.replica_count;
-    store.statistics.allocated_bytes -= data_bytes_by_placed_replica_[member.replica_id];
+    store.statistics.allocated_bytes -= usage.data_bytes;
   }
 }
 
@@ -181,7 +194,10 @@ void Placer::InheritRefusals(const Placer& previous, TimePoint now) {
 const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
                                          std::span<const Store* const> peers, uint64_t seed) const {
   std::minstd_rand random(static_cast<uint32_t>(seed));
-  const uint64_t data_bytes = GetDataBytes(request.volume_id);
+  const VolumeUsage usage = GetUsage(request.volume_id);
+  const uint64_t size_bytes = request.size_bytes + usage.snapshot_reserved_bytes;
+  const std::string_view preferred_class =
+      peers.empty() ? std::string_view() : peers.front()->device_class;
   const Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
   size_t max_shared_rack_count = request.max_shared_rack_count;
@@ -190,12 +206,13 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
     max_shared_rack_count = std::min<size_t>(
         max_shared_rack_count, std::ranges::count(peers, replaced->rack_index, &Store::rack_index));
   }
-  std::tuple<bool, bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
+  std::tuple<bool, bool, size_t, bool, bool, bool, bool, uint32_t, double> best_cost;
   for (const Store& store : stores_) {
-    if (!store.IsEligible(request.purpose) ||
-        request.size_bytes >
-            (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes(request.purpose)) ||
-        (!request.reuses_space && !store.HasRoomForData(request.size_bytes, data_bytes)) ||
+    const bool has_room = request.reuses_space
+                              ? request.size_bytes <= store.max_size_bytes
+                              : size_bytes <= store.GetFreeBytes(request.purpose) &&
+                                    store.HasRoomForData(size_bytes, usage.data_bytes);
+    if (!store.IsEligible(request.purpose) || !store.MatchesClass(request) || !has_room ||
         stall_times_.contains({store.address.store_id, request.volume_id}) ||
         request.required_store_id.value_or(store.address.store_id) != store.address.store_id) {
       continue;
@@ -210,11 +227,12 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
     // Up to one more volume of noise. Without it, equally full stores would form the same triples
     // again and again, and only two nodes could rebuild a lost one.
     const double noise = static_cast<double>(random()) / std::minstd_rand::max();
-    const double reserved_bytes = static_cast<double>(store.reserved_bytes) +
-                                  (static_cast<double>(request.size_bytes) * (1 + noise));
+    const double reserved_bytes =
+        static_cast<double>(store.reserved_bytes) + (static_cast<double>(size_bytes) * (1 + noise));
     const std::tuple cost(
         store.is_out_of_space, store.node_mode.is_draining, shared_rack_count,
         store.node_mode.is_in_maintenance, store.is_on_slow_node,
+        store.device_class != preferred_class,
         replaced != nullptr && replaced->node_index == store.node_index,
         request.get_node_activity ? request.get_node_activity(store.node_name) : 0U,
         reserved_bytes * store.load_factor / static_cast<double>(store.reservable_bytes));
@@ -231,12 +249,15 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   std::set<size_t> peer_nodes;
   std::set<size_t> excluded_nodes;
   std::string limit_note;
-  const uint64_t data_bytes = GetDataBytes(request.volume_id);
+  const VolumeUsage usage = GetUsage(request.volume_id);
+  const uint64_t size_bytes = request.size_bytes + usage.snapshot_reserved_bytes;
+  const std::string class_note =
+      request.device_class.empty() ? "" : " of class " + request.device_class;
   for (const Store& store : stores_) {
     if (std::ranges::count(request.peer_store_ids, store.address.store_id) > 0) {
       peer_nodes.insert(store.node_index);
     }
-    if (!store.is_candidate) continue;
+    if (!store.is_candidate || !store.MatchesClass(request)) continue;
     if (!store.IsEligible(request.purpose)) {
       excluded_nodes.insert(store.node_index);
       continue;
@@ -249,11 +270,11 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
                                store.statistics.max_replica_count);
     } else if (stall_times_.contains({store.address.store_id, request.volume_id})) {
       limit_note = fmt::format("; a copy to {} has recently stalled", store.node_name);
-    } else if (request.size_bytes <= store_free_bytes &&
-               !store.HasRoomForData(request.size_bytes, data_bytes)) {
+    } else if (size_bytes <= store_free_bytes &&
+               !store.HasRoomForData(size_bytes, usage.data_bytes)) {
       limit_note = fmt::format(
           "; {} MiB of data would fill an overcommitted store of {}, whatever its ratio",
-          data_bytes / kMiB, store.node_name);
+          usage.data_bytes / kMiB, store.node_name);
     } else {
       free_bytes = std::max(free_bytes, store_free_bytes);
     }
@@ -269,15 +290,15 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
                         request.purpose == PlacementPurpose::kAutomaticMove ? "slow, full, " : "");
   if (free_sizes.size() < request.replica_count) {
     return {ErrorCode::kUnavailable,
-            fmt::format("too few nodes have a working store: {} needed, {} available{}",
-                        request.replica_count, free_sizes.size(), note)};
+            fmt::format("too few nodes have a working store{}: {} needed, {} available{}",
+                        class_note, request.replica_count, free_sizes.size(), note)};
   }
   std::ranges::sort(free_sizes, std::greater());
   return {ErrorCode::kNoSpace,
           fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and at most {} "
-                      "MiB fits{}; add stores or raise their overcommit ratio{}",
-                      DivideRoundingUp(request.size_bytes, kMiB), request.replica_count,
-                      free_sizes[request.replica_count - 1] / kMiB, note, limit_note)};
+                      "MiB fits{}; add stores{} or raise their overcommit ratio{}",
+                      DivideRoundingUp(size_bytes, kMiB), request.replica_count,
+                      free_sizes[request.replica_count - 1] / kMiB, note, class_note, limit_note)};
 }
 
 }  // namespace walbd

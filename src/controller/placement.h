@@ -42,11 +42,20 @@ struct PlacementRequest {
   size_t max_shared_rack_count = SIZE_MAX;  // The most peers that may be in the chosen rack.
   // Optional. Among nodes whose failure domains are as suitable, a lower value goes before space.
   std::function<uint32_t(const std::string& node_name)> get_node_activity;
-  uint64_t volume_id = 0;  // Of the volume whose data is copied, if any.
+  uint64_t volume_id = 0;    // Of the volume whose data is copied, if any.
+  std::string device_class;  // See VolumeSettings.
 };
 
-// Chooses stores for replicas: on distinct nodes, then on distinct racks, then the least full, with
-// a small penalty for recent I/O. It counts its own choices as reserved space.
+// What a copy of a volume would take: for each field, the most that one of its replicas reports.
+struct VolumeUsage {
+  uint64_t data_bytes = 0;               // Allocated, with its snapshots.
+  uint64_t snapshot_reserved_bytes = 0;  // Beyond the volume's size.
+  uint64_t blocks_per_second = 0;
+};
+
+// Chooses stores of a device class for replicas: on distinct nodes, then on distinct racks, then
+// the least full, with a small penalty for recent I/O. It counts its own choices as reserved space.
+// A volume without a class prefers that of its other replicas, and else the stores that have none.
 class Placer {
  public:
   Placer() = default;
@@ -68,8 +77,8 @@ class Placer {
   const StoreStatistics& GetStatistics(uint64_t store_id) const {
     return FindStore(store_id)->statistics;
   }
-  // Returns the most that a replica of the volume has allocated.
-  uint64_t GetDataBytes(uint64_t volume_id) const;
+  double GetUtilization(uint64_t store_id) const { return FindStore(store_id)->utilization; }
+  VolumeUsage GetUsage(uint64_t volume_id) const;
   // Returns the largest size that a store is offered, or nothing if it is not a candidate.
   std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
@@ -91,6 +100,7 @@ class Placer {
     size_t node_index = 0;
     size_t rack_index = 0;
     NodeMode node_mode;
+    std::string device_class;
     bool is_candidate = false;
     bool is_on_slow_node = false;
     bool is_out_of_space = false;  // Its writes wait, so it is chosen last.
@@ -100,6 +110,7 @@ class Placer {
     uint64_t max_size_bytes = UINT64_MAX;  // Below the smallest size that it has refused.
     TimePoint refusal_time;
     double load_factor = 1;
+    double utilization = 0;      // From 0 to 1.
     StoreStatistics statistics;  // Its replicas and allocation include the copies still to be made.
 
     uint64_t GetFreeBytes(PlacementPurpose purpose) const;
@@ -107,6 +118,9 @@ class Placer {
     bool IsAtReplicaLimit() const {
       return statistics.max_replica_count != 0 &&
              statistics.replica_count >= statistics.max_replica_count;
+    }
+    bool MatchesClass(const PlacementRequest& request) const {
+      return request.device_class.empty() || request.device_class == device_class;
     }
     bool IsEligible(PlacementPurpose purpose) const {
       return is_candidate && (purpose == PlacementPurpose::kRepair || !node_mode.is_draining) &&
@@ -125,8 +139,8 @@ class Placer {
   Error DescribeFailure(const PlacementRequest& request) const;
 
   std::vector<Store> stores_;  // In ascending order of store id.
-  absl::flat_hash_map<uint64_t, uint64_t> data_bytes_by_volume_;
-  absl::flat_hash_map<uint64_t, uint64_t> data_bytes_by_placed_replica_;
+  absl::flat_hash_map<uint64_t, VolumeUsage> usage_by_volume_;
+  absl::flat_hash_map<uint64_t, VolumeUsage> usage_by_placed_replica_;
   std::map<std::pair<uint64_t, uint64_t>, TimePoint> stall_times_;  // By store id and volume id.
 };
 

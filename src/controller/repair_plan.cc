@@ -116,7 +116,8 @@ const MemberStatus* FindMovedVoter(const VolumeStatus& volume, const ReplicaMove
   const bool is_abandoned =
       cluster.GetNodeMode(learner).is_draining ||
       (move.reason == MoveReason::kDrain && !cluster.GetNodeMode(*voter).is_draining) ||
-      (move.reason == MoveReason::kBalance && cluster.is_rebuilding && !CanServe(learner));
+      ((move.reason == MoveReason::kBalance || move.reason == MoveReason::kClass) &&
+       cluster.is_rebuilding && !CanServe(learner));
   return is_abandoned ? nullptr : voter;
 }
 

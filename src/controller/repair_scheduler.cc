@@ -292,6 +292,9 @@ Task<> RepairScheduler::AdoptLayout(VolumeRecord record, Member source) {
 
 void RepairScheduler::QueueMoves(MovePlanner& planner) {
   for (const PlannedMove& planned : planner.GetDrainMoves()) QueueMove(planned);
+  if (!context_.is_rebuilding) {
+    for (const PlannedMove& planned : planner.GetClassMoves()) QueueMove(planned);
+  }
   if (options_.rebalances && !context_.is_rebuilding) {
     for (const PlannedMove& planned : planner.PlanSpaceRelief()) QueueMove(planned);
   }
@@ -388,7 +391,8 @@ bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
     if (location != nullptr) {
       repair.replacement.learner = learners->front();
       repair.node_names.push_back(location->node_name);
-    } else if (!learners && repair.replacement.move_reason == MoveReason::kDrain) {
+    } else if (!learners && (repair.replacement.move_reason == MoveReason::kDrain ||
+                             repair.replacement.move_reason == MoveReason::kClass)) {
       RecordFailure(repair, learners.error());
     }
   }

@@ -39,7 +39,8 @@ bool SlowNodeTracker::HasTimedOut(const ReplicaStatus& replica) const {
 bool SlowNodeTracker::HasSpareNode(const VolumeStatus& volume) const {
   const VolumeLayout& layout = volume.record.layout;
   PlacementRequest request{.size_bytes = layout.size_bytes,
-                           .purpose = PlacementPurpose::kAutomaticMove};
+                           .purpose = PlacementPurpose::kAutomaticMove,
+                           .device_class = layout.settings.device_class};
   for (const Member& member : layout.members)
     request.peer_store_ids.push_back(member.store.store_id);
   return placer_.CanPlaceReplica(request);

@@ -28,6 +28,10 @@ struct StoreLocation {
     return name == node_name || name == record.store.address ||
            name == fmt::format("{:016x}", record.store.store_id);
   }
+  // Whether a volume with `device_class` in its settings may have a replica here.
+  bool MatchesClass(std::string_view device_class) const {
+    return device_class.empty() || device_class == record.device_class;
+  }
 };
 
 // Where each store is, according to the node records.

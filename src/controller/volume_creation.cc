@@ -11,6 +11,7 @@
 #include <set>
 
 #include "controller/assessment.h"
+#include "controller/device_class.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
 #include "controller/record_check.h"
@@ -36,14 +37,18 @@ constexpr Duration kCreationLockTimeToLive = 3s;
 constexpr Duration kCreationLockTimeout = 30s;
 
 PlacementRequest MakePlacementRequest(const VolumeSpec& spec) {
-  return {.size_bytes = spec.size_bytes, .replica_count = kReplicaCount};
+  return {.size_bytes = spec.size_bytes,
+          .replica_count = kReplicaCount,
+          .device_class = spec.settings.device_class};
 }
 
 // Draws stores of live nodes at random, from at least three racks if there are that many.
-SurveyRequests SampleStores(EventLoop& loop, const Topology& topology) {
+SurveyRequests SampleStores(EventLoop& loop, const Topology& topology,
+                            const std::string& device_class) {
   std::vector<std::pair<uint64_t, uint64_t>> ranked_store_ids;
   for (const auto& [store_id, location] : topology.GetStores()) {
-    if (location.is_node_live) ranked_store_ids.emplace_back(loop.GenerateRandom(), store_id);
+    if (location.is_node_live && location.record.device_class == device_class)
+      ranked_store_ids.emplace_back(loop.GenerateRandom(), store_id);
   }
   std::ranges::sort(ranked_store_ids);
   SurveyRequests requests;
@@ -60,7 +65,7 @@ Task<Placer> CreatePlacer(StoreClient& client, const Topology& topology,
                           const std::vector<VolumeSpec>& specs) {
   EventLoop& loop = client.GetLoop();
   if (specs.size() == 1 && topology.GetStores().size() > kSampledStoreCount) {
-    SurveyRequests sample = SampleStores(loop, topology);
+    SurveyRequests sample = SampleStores(loop, topology, specs.front().settings.device_class);
     const Survey survey = co_await SurveyStores(client, topology, std::move(sample));
     Placer trial_placer(topology, survey);
     if (trial_placer.PlaceReplicas(loop, MakePlacementRequest(specs.front()))) {
@@ -78,7 +83,8 @@ bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSp
   const auto has_room_for = [&](uint64_t volume_count) {
     std::set<size_t> node_indexes;
     for (const auto& [store_id, location] : topology.GetStores()) {
-      if (placer.GetFreeBytes(store_id).value_or(0) / volume_count >= spec.size_bytes) {
+      if (location.MatchesClass(spec.settings.device_class) &&
+          placer.GetFreeBytes(store_id).value_or(0) / volume_count >= spec.size_bytes) {
         node_indexes.insert(location.node_index);
       }
     }
@@ -260,7 +266,14 @@ Task<Status> ResolveAbandonedCreation(ClusterAccess cluster, VolumeRecord record
 Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
                                                       std::vector<VolumeSpec> specs) {
   std::vector<Result<VolumeLayout>> results(specs.size());
-  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  std::set<std::string> device_classes;
+  for (const VolumeSpec& spec : specs) device_classes.insert(spec.settings.device_class);
+  for (const std::string& name : device_classes) {
+    if (name.empty() || !topology) continue;
+    const Status is_usable = co_await CheckDeviceClass(cluster.metadata, name);
+    if (!is_usable) topology = std::unexpected(is_usable.error());
+  }
   if (!topology) {
     std::ranges::fill(results, std::unexpected(topology.error()));
     co_return results;

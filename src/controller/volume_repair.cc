@@ -56,6 +56,7 @@ std::string_view GetEventName(RepairAction action) {
 
 std::string_view GetEventName(MoveReason reason) {
   if (reason == MoveReason::kDrain) return "controller.drain_move_started";
+  if (reason == MoveReason::kClass) return "controller.class_move_started";
   if (reason == MoveReason::kSeparate) return "controller.separation_move_started";
   return "controller.balance_move_started";
 }

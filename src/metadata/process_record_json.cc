@@ -56,6 +56,7 @@ Json FormatFields(const NodeRecord& record) {
       stores.back()["format_version"] = store.format_version;
     if (store.boot_count != 0) stores.back()["boot_count"] = store.boot_count;
     if (store.is_refused) stores.back()["refused"] = true;
+    if (!store.device_class.empty()) stores.back()["class"] = store.device_class;
   }
   return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
 }
@@ -74,6 +75,7 @@ void ParseFields(JsonView json, NodeRecord& record) {
     if (const auto count = FindField(store, "boot_count"))
       parsed.boot_count = ParseUnsigned(*count);
     if (const auto refused = FindField(store, "refused")) parsed.is_refused = refused->get_bool();
+    if (const auto name = FindField(store, "class")) parsed.device_class = ParseString(*name);
   }
 }
 

@@ -53,10 +53,11 @@ struct StoreRecord {
   uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
   std::string failure;            // Why the store has failed. Empty while it works.
   uint32_t format_version =
-      kFirstFormatVersion;  // The highest is the version of the node's record.
-  uint64_t boot_count = 0;  // Of its run on this node. Release 0.1 does not record it.
-  bool is_refused = false;  // Another node holds the id of the store on this disk.
-  NodeMode mode;            // Like NodeRecord::mode, for a drain of this store alone.
+      kFirstFormatVersion;   // The highest is the version of the node's record.
+  uint64_t boot_count = 0;   // Of its run on this node. Release 0.1 does not record it.
+  bool is_refused = false;   // Another node holds the id of the store on this disk.
+  NodeMode mode;             // Like NodeRecord::mode, for a drain of this store alone.
+  std::string device_class;  // May be empty.
 
   bool operator==(const StoreRecord&) const = default;
 };
@@ -126,6 +127,7 @@ enum class MoveReason : uint8_t {
   kSeparate,  // The replica shares a node or a rack with another.
   kBalance,   // Its store is fuller than others.
   kManual,    // An operator or a resize asked for it. Needs kFeatureFormatVersion.
+  kClass,     // Its store is not of the volume's device class.
 };
 
 // The replacement of a voter that is intact. It lasts while the layout has a fourth member.

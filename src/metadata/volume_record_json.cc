@@ -13,8 +13,8 @@ namespace {
 constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
                                                       "deleting"};
 constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
-constexpr std::array<std::string_view, 4> kMoveReasonNames{"drain", "separate", "balance",
-                                                           "manual"};
+constexpr std::array<std::string_view, 5> kMoveReasonNames{"drain", "separate", "balance", "manual",
+                                                           "class"};
 
 template <typename Enum>
 Enum ParseEnum(JsonView json, const auto& names) {
@@ -124,6 +124,7 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (settings.clone != CloneSettings()) json["clone"] = FormatCloneSettings(settings.clone);
   if (const std::optional<Rollback>& rollback = settings.rollback)
     json["rollback"] = Json::array({FormatId(rollback->id), FormatId(rollback->snapshot_id)});
+  if (!settings.device_class.empty()) json["class"] = settings.device_class;
   return json;
 }
 
@@ -151,6 +152,7 @@ VolumeSettings ParseSettings(JsonView json) {
   if (const auto clone = FindField(json, "clone")) settings.clone = ParseCloneSettings(*clone);
   if (const auto rollback = FindField(json, "rollback"))
     settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1))};
+  if (const auto name = FindField(json, "class")) settings.device_class = ParseString(*name);
   return settings;
 }
 

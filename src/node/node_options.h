@@ -19,6 +19,7 @@ struct NodeStoreOptions {
   std::string advertised_address;
   // A label that the disk has not run with declares that it was restored from a backup.
   std::string restore_label;
+  std::string device_class;  // See VolumeSettings::device_class.
 };
 
 struct NodeOptions {

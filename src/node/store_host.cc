@@ -63,6 +63,7 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
       progress_timer_(loop, [this] { SampleProgress(); }),
       failure_timer_(loop, [this] { OnStoreFailure(); }) {
   report_.record.store.address = options_.disk.advertised_address;
+  report_.record.device_class = options_.disk.device_class;
   tasks_.Spawn(Identify());
 }
 

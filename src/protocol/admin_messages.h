@@ -115,6 +115,9 @@ struct GetStatusReply {
   bool is_device_write_only = false;           // It has a `device_fault`, and completes its writes.
   std::vector<uint64_t> witnessed_volume_ids;  // WitnessedHistory::volume_ids.
   std::optional<uint64_t> scrub_age_seconds;   // Since the end of its last scrub pass, if any.
+  // The share of time for which a shard's thread or its flusher worked, whichever is larger,
+  // averaged over minutes and over the shards.
+  uint32_t recent_busy_per_mille = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.statistics, self.replicas, self.recent_blocks_per_second);
@@ -126,6 +129,7 @@ struct GetStatusReply {
     visit(39, self.is_device_write_only);
     visit(75, self.scrub_age_seconds);
     visit(140, self.witnessed_volume_ids);
+    visit(254, self.recent_busy_per_mille);
   }
 };
 

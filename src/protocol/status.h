@@ -145,6 +145,9 @@ struct ReplicaStatus {
   // The part of `damaged_block_count` of which it keeps a copy for an operator to decide on.
   uint64_t doubtful_block_count = 0;
   uint64_t damaged_snapshot_count = 0;  // They are incomplete, or have known damaged blocks.
+  uint64_t snapshot_allocated_bytes = 0;
+  uint64_t snapshot_reserved_bytes = 0;   // It includes `snapshot_allocated_bytes`.
+  uint64_t recent_blocks_per_second = 0;  // Written and read by its writer, averaged over minutes.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -174,6 +177,9 @@ struct ReplicaStatus {
     visit(60, self.is_reserved);
     visit(120, self.doubtful_block_count);
     visit(80, self.damaged_snapshot_count);
+    visit(253, self.snapshot_allocated_bytes);
+    visit(254, self.snapshot_reserved_bytes);
+    visit(255, self.recent_blocks_per_second);
   }
 };
 

@@ -68,6 +68,8 @@ struct VolumeSettings {
   SnapshotSettings snapshots;
   CloneSettings clone;
   std::optional<Rollback> rollback;
+  // If it is not empty, replicas are placed only on stores of this class. Format version 4.
+  std::string device_class;
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }
   // Whether the settlement of `unsettled_detach` may end a grant of `gateway_name`.
@@ -100,6 +102,7 @@ struct VolumeSettings {
     visit(80, self.snapshots);
     visit(248, self.clone);
     visit(249, self.rollback);
+    visit(254, self.device_class);
   }
 };
 

@@ -13,8 +13,8 @@ class LoadMeter {
  public:
   static constexpr double kTimeConstantSeconds = 300;
 
-  // The counter is zero at `start_time`.
-  explicit LoadMeter(TimePoint start_time) : sample_time_(start_time) {}
+  explicit LoadMeter(TimePoint start_time, uint64_t start_count = 0)
+      : sample_time_(start_time), sample_count_(start_count) {}
 
   // Returns the average per second, given the counter's value at `now`.
   uint64_t UpdateRate(TimePoint now, uint64_t count) {

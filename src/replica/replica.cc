@@ -80,7 +80,9 @@ ReplicaStatus Replica::GetStatus() const {
       .damaged_entry_position = peer_service_.FindDamagedEntry(),
       .deferred_block_count = repairer_.CountDeferredBlocks(),
       .doubtful_block_count = repairer_.CountDoubtfulBlocks(),
-      .damaged_snapshot_count = snapshot_keeper_.CountDamagedSnapshots()};
+      .damaged_snapshot_count = snapshot_keeper_.CountDamagedSnapshots(),
+      .snapshot_allocated_bytes = log.GetSnapshotSpace().allocated_bytes,
+      .snapshot_reserved_bytes = log.GetSnapshotSpace().reserved_bytes};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -353,6 +355,7 @@ void Replica::OnWriterMessage(Message& message) {
   } else if (!follower_) {
     return;
   } else if (auto* append = std::get_if<AppendRequest>(&message)) {
+    activity_.transferred_block_count += append->entry.payload.size() / kBlockSize;
     follower_->OnAppend(*append);
   } else if (const auto* read = std::get_if<ReadRequest>(&message)) {
     OnRead(*follower_, claim_->writer, *read);
@@ -509,6 +512,7 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   }
   reading_block_count_ += blocks.count;
   ++activity_.started_read_count;
+  activity_.transferred_block_count += blocks.count;
   if (blocks.count < kBulkBlocks) log.RecordSmallRequest();
   log.Read({&blocks, 1},
            GuardCallback([this, writer, blocks, read_id = request.read_id,

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "replica/follower.h"
+#include "replica/load_meter.h"
 #include "replica/peer_service.h"
 #include "replica/repairer.h"
 #include "replica/replica_core.h"
@@ -18,6 +19,7 @@ namespace walbd {
 struct ReplicaActivity {
   uint64_t started_read_count = 0;
   uint64_t completed_read_count = 0;
+  uint64_t transferred_block_count = 0;    // Written and read by writers.
   std::unique_ptr<VolumeActivity> report;  // The writer's last one.
   TimePoint report_time;
 };
@@ -41,6 +43,10 @@ class Replica : private ReplicaLog::Observer {
   PeerService& GetPeerService() { return peer_service_; }
   ReplicaStatus GetStatus() const;
   const ReplicaActivity& GetActivity() const { return activity_; }
+  // Returns ReplicaStatus::recent_blocks_per_second.
+  uint64_t UpdateBlockRate() {
+    return load_meter_.UpdateRate(core_.loop.GetTime(), activity_.transferred_block_count);
+  }
   // The last entry that is in the log or waits for admission to it.
   LogPosition GetReceivedPosition() const {
     return follower_ ? follower_->GetReceivedPosition() : core_.log.GetLastPosition();
@@ -148,6 +154,7 @@ class Replica : private ReplicaLog::Observer {
   Duration unconfirmed_grace_{};
   uint64_t reading_block_count_ = 0;
   ReplicaActivity activity_;
+  LoadMeter load_meter_{core_.loop.GetTime()};
   // Callbacks of the log hold it weakly: the store outlives a server that is stopping.
   std::shared_ptr<Replica*> self_ = std::make_shared<Replica*>(this);
   bool has_logged_invalid_signature_ = false;

@@ -339,9 +339,12 @@ void ReplicaSet::Handle(GetLayoutRequest& request, const ReplyAddress& client) {
 
 void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   GetStatusReply reply{.statistics = context_.GetStore().GetStatistics()};
+  const TimePoint now = context_.GetLoop().GetTime();
   reply.recent_blocks_per_second =
-      load_meter_.UpdateRate(context_.GetLoop().GetTime(),
-                             reply.statistics.appended_blocks + reply.statistics.read_blocks);
+      load_meter_.UpdateRate(now, reply.statistics.appended_blocks + reply.statistics.read_blocks);
+  reply.recent_busy_per_mille = static_cast<uint32_t>(
+      std::max(thread_meter_.UpdateRate(now, context_.GetLoop().GetBusyTime() / 1ms),
+               flusher_meter_.UpdateRate(now, Duration(reply.statistics.flusher_busy_ns) / 1ms)));
   reply.device_fault = context_.GetStore().DescribeDeviceFault();
   reply.is_device_write_only = context_.GetStore().IsDeviceWriteOnly();
   reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
@@ -361,6 +364,7 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
     if ((!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) &&
         MayUseReplica(client.link->peer, replica->GetCore())) {
       ReplicaStatus& status = reply.replicas.emplace_back(replica->GetStatus());
+      status.recent_blocks_per_second = replica->UpdateBlockRate();
       if (!status.has_client_owner) status.owner_name = replica->GetDisconnectedOwnerName();
     }
   }

@@ -89,6 +89,10 @@ class ReplicaSet {
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};
+  // Both count milliseconds of work.
+  LoadMeter thread_meter_{context_.GetLoop().GetTime(),
+                          static_cast<uint64_t>(context_.GetLoop().GetBusyTime() / 1ms)};
+  LoadMeter flusher_meter_{context_.GetLoop().GetTime()};
   TimePoint pause_check_time_ = context_.GetLoop().GetTime();
   Timer pause_check_timer_{context_.GetLoop(), [this] { CheckForPause(); }};
 };

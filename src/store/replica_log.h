@@ -122,6 +122,11 @@ class ReplicaLog {
   // not reserve its full size again.
   virtual Status CheckFullReservation() const = 0;
   virtual uint64_t GetAllocatedBytes() const = 0;  // In its extents.
+  struct SnapshotSpace {
+    uint64_t allocated_bytes = 0;
+    uint64_t reserved_bytes = 0;  // With what the newest snapshot may come to preserve.
+  };
+  virtual SnapshotSpace GetSnapshotSpace() const = 0;
   // Fails with kNoSpace if the new size cannot be reserved.
   virtual Status Grow(uint64_t block_count) = 0;
   // Reserves `block_count` for a later Grow, until the next call or restart. Fails like Grow.

@@ -126,6 +126,13 @@ void StoredReplica::Commit(uint64_t seq) {
   if (record_.is_blocked) core_.journal.AddPendingCommits();
 }
 
+ReplicaLog::SnapshotSpace StoredReplica::GetSnapshotSpace() const {
+  if (!record_.snapshots) return {};
+  const uint64_t extent_count = record_.snapshots->CountExtents();
+  return {extent_count * kExtentSize,
+          (extent_count + record_.snapshots->CountGrowthExtents()) * kExtentSize};
+}
+
 Status StoredReplica::CheckFullReservation() const {
   if (!IsSuspect()) return {};
   Status status = core_.TryReserve(CountReservedExtents(GetBlockCount()) - kSpillExtentCount -

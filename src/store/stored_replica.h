@@ -69,6 +69,7 @@ class StoredReplica final : public ReplicaLog {
   }
   Status CheckFullReservation() const override;
   uint64_t GetAllocatedBytes() const override { return record_.extents.GetCount() * kExtentSize; }
+  SnapshotSpace GetSnapshotSpace() const override;
   Status Grow(uint64_t block_count) override;
   Status ReserveBlocks(uint64_t block_count) override;
   uint64_t GetReservedBlockCount() const override { return record_.GetReservedBlockCount(); }

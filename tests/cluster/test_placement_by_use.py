@@ -1,4 +1,4 @@
-"""Moves of one replica, drains of one disk, and moves that a resize or a filling store needs."""
+"""Moves of one replica, drains of one disk, device classes, and moves that need space."""
 
 import json
 import time
@@ -143,3 +143,43 @@ def test_steady_creation_and_deletion_do_not_keep_a_new_node_empty(new_cluster, 
     volumes = [create_volume(f"volume{index}", 16 * MIB) for index in range(8)]
     cluster.start("node3")
     cluster.wait_until(has_balanced, "a replica has moved to node3")
+
+
+def test_creation_repair_and_moves_keep_to_a_device_class(new_cluster, create_volume):
+    cluster = new_cluster
+    cluster.configure(nodes=7)
+    configure_controller(cluster, node_down_timeout_seconds=2)
+    fast_nodes = [f"node{index}" for index in range(4)]
+    slow_nodes = [f"node{index}" for index in range(4, 7)]
+    for node in fast_nodes + slow_nodes:
+        with cluster.edit_config(node) as config:
+            # Placement by free space alone would prefer the slow stores.
+            config["node"]["stores"][0].update(
+                {"class": "fast", "size": "1G"} if node in fast_nodes else {"class": "slow"})
+    cluster.start_all()
+    assert list_stores(cluster, "node0")[0]["class"] == "fast"
+    create = ("volume", "create", "other", "--size")
+    assert_refused(cluster, "classes are [fast, slow]", *create, "16M", "--class", "fsat")
+    assert_refused(cluster, "add stores of class fast", *create, "2G", "--class", "fast")
+    cluster.run(*create, "16M", "--class", "fast")
+    other = json.loads(cluster.run("volume", "info", "other", "--json").stdout)
+    assert {replica["node"] for replica in other["replicas"]} < set(fast_nodes)
+
+    volume = create_volume(size=16 * MIB)
+    assert list_nodes(volume) == slow_nodes
+    load = volume.start_load()
+    load.wait_for_writes(4 * MIB)
+    assert_refused(cluster, "0 nodes have a store", "volume", "set", volume.name, "--class", "x")
+    cluster.run("volume", "set", volume.name, "--class", "fast")
+    cluster.wait_until(lambda: set(list_nodes(volume)) < set(fast_nodes)
+                       and len(list_nodes(volume)) == 3, "the replicas have moved")
+    volume.wait_until_healthy()
+    lost_node = list_nodes(volume)[0]
+    assert_refused(cluster, "of class fast",
+                   "volume", "move", volume.name, "--from", lost_node, "--to", slow_nodes[0])
+    cluster.kill(lost_node)
+    fast_nodes.remove(lost_node)
+    cluster.wait_until(lambda: list_nodes(volume) == fast_nodes, "the replica is replaced")
+    assert load.get_counter("session_count") == 1
+    load.stop()
+    check_content(volume)

@@ -133,6 +133,7 @@ Json ToJson(const StoreStatistics& statistics) {
 Json ToJson(const StoreStatus& store) {
   return {{"id", FormatId(store.record.store.store_id)},
           {"address", store.record.store.address},
+          {"class", store.record.device_class},
           {"state", GetStoreStateName(store)},
           {"error", store.record.failure.empty() ? store.error : store.record.failure},
           {"draining", store.record.mode.is_draining},

@@ -173,7 +173,7 @@ std::string FormatClusterStatus(const ClusterStatus& cluster) {
 
 std::string FormatNodeList(std::span<const NodeStatus> nodes) {
   std::vector<TableRow> rows = {{"NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "ALLOCATED",
-                                 "RESERVED", "CAPACITY", "JOURNAL", "SCRUBBED"}};
+                                 "RESERVED", "CAPACITY", "JOURNAL", "SCRUBBED", "CLASS"}};
   for (const NodeStatus& node : nodes) {
     for (const StoreStatus& store : node.stores) {
       TableRow& row =
@@ -185,7 +185,8 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
                  {std::to_string(store.replica_count), FormatSize(usage.allocated_bytes),
                   FormatSize(usage.reserved_bytes), FormatSize(usage.capacity_bytes),
                   FormatPercentage(usage.journal_unflushed_bytes, usage.journal_size_bytes),
-                  FormatScrubAge(store)});
+                  FormatScrubAge(store),
+                  store.record.device_class.empty() ? "-" : store.record.device_class});
     }
   }
   return FormatTable(rows);

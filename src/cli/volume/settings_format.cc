@@ -23,6 +23,7 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
   if (!settings.granted_gateways.empty()) {
     parts.push_back("granted to " + absl::StrJoin(settings.granted_gateways, " and "));
   }
+  if (!settings.device_class.empty()) parts.push_back("class " + settings.device_class);
   if (settings.is_read_only) parts.emplace_back("read-only");
   if (const RateLimit& limit = settings.request_limit; limit.per_second != 0) {
     parts.push_back(fmt::format("{} IOPS", limit.per_second));
@@ -43,6 +44,7 @@ nlohmann::ordered_json ToJson(const VolumeSettings& settings) {
           {"bandwidth_bytes", settings.byte_limit.per_second},
           {"bandwidth_burst_bytes", settings.byte_limit.burst},
           {"read_only", settings.is_read_only},
+          {"class", settings.device_class},
           {"importing", settings.is_importing},
           {"handover_to", settings.handover ? Json(settings.handover->destination_name) : Json()},
           {"granted_gateways", settings.granted_gateways}};

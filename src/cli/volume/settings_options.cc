@@ -20,6 +20,12 @@ void SettingsOptions::AddTo(CLI::App& command) {
   command.add_flag_callback(
              "--writable", [this] { is_read_only = false; }, "Undo --read-only")
       ->excludes(read_only);
+  CLI::Option* named_class = command.add_option_function<std::string>(
+      "--class", [this](const std::string& name) { device_class = name; },
+      "Keep the replicas on stores of this device class");
+  command.add_flag_callback(
+             "--any-class", [this] { device_class = ""; }, "Undo --class")
+      ->excludes(named_class);
 }
 
 }  // namespace walbd

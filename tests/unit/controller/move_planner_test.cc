@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kVolumeSize = 100 * kGiB;
 constexpr uint64_t kStoreSize = 40 * kTiB;
+constexpr uint64_t kMaxStoreRate = 200'000;  // Blocks per second.
 constexpr double kTolerance = 0.02;
 
 // Records without stores. A planned move completes at once.
@@ -28,14 +29,20 @@ class MovePlannerTest : public testing::Test {
     }
   }
 
-  void AddVolumes(size_t volume_count, uint64_t size_bytes = kVolumeSize) {
+  void AddVolumes(size_t volume_count, uint64_t size_bytes = kVolumeSize,
+                  const std::string& device_class = "") {
     const Topology topology(nodes_);
     Placer placer = MakePlacer(topology);
     for (size_t count = 0; count < volume_count; ++count) {
       VolumeLayout& layout = records_.emplace_back().layout;
+      layout.volume_id = records_.size();
       layout.size_bytes = size_bytes;
-      layout.members =
-          placer.PlaceReplicas(loop_, {.size_bytes = size_bytes, .replica_count = 3}).value();
+      layout.settings.device_class = device_class;
+      layout.members = placer
+                           .PlaceReplicas(loop_, {.size_bytes = size_bytes,
+                                                  .replica_count = 3,
+                                                  .device_class = device_class})
+                           .value();
     }
   }
 
@@ -48,6 +55,7 @@ class MovePlannerTest : public testing::Test {
     std::vector<PlannedMove> moves = planner.PlanSpaceRelief();
     std::ranges::move(planner.PlanRebalancing(loop_, kTolerance), std::back_inserter(moves));
     moves.insert(moves.end(), planner.GetDrainMoves().begin(), planner.GetDrainMoves().end());
+    moves.insert(moves.end(), planner.GetClassMoves().begin(), planner.GetClassMoves().end());
     size_t move_count = 0;
     for (const PlannedMove& planned : moves) {
       const Result<std::vector<Member>> placed = placer.PlaceReplicas(loop_, planned.placement);
@@ -81,6 +89,31 @@ class MovePlannerTest : public testing::Test {
     return sizes;
   }
 
+  void SetClass(size_t first_node_index, const std::string& device_class) {
+    for (size_t index = first_node_index; index < nodes_.size(); ++index)
+      nodes_[index].record.stores[0].device_class = device_class;
+  }
+
+  uint64_t GetMaxStoreRate() {
+    std::vector<uint64_t> rates(nodes_.size());
+    for (const VolumeRecord& record : records_) {
+      for (const Member& member : record.layout.members)
+        rates[member.store.store_id - 1] +=
+            usage_[record.layout.volume_id].recent_blocks_per_second;
+    }
+    return std::ranges::max(rates);
+  }
+
+  // Six stores with equal reservations, of which the first three have all busy volumes.
+  void AddUnevenLoad(uint64_t volume_rate) {
+    AddNodes(3, 1);
+    AddVolumes(40);
+    AddNodes(3, 1);
+    AddVolumes(40);
+    RunUntilConverged();
+    for (uint64_t id = 1; id <= 40; ++id) usage_[id].recent_blocks_per_second = volume_rate;
+  }
+
   size_t GetMinRackCount() const {
     size_t min_count = kReplicaCount;
     for (const VolumeRecord& record : records_) {
@@ -101,12 +134,16 @@ class MovePlannerTest : public testing::Test {
       survey.replies[index + 1]->statistics.capacity_bytes = capacity_bytes_;
     }
     for (const VolumeRecord& record : records_) {
-      const auto data = data_bytes_.find(record.layout.volume_id);
-      if (data == data_bytes_.end()) continue;
+      const auto usage = usage_.find(record.layout.volume_id);
+      if (usage == usage_.end()) continue;
       for (const Member& member : record.layout.members) {
         GetStatusReply& reply = *survey.replies[member.store.store_id];
-        reply.replicas.push_back({.volume_id = data->first, .allocated_bytes = data->second});
-        reply.statistics.allocated_bytes += data->second;
+        ReplicaStatus& replica = reply.replicas.emplace_back(usage->second);
+        replica.volume_id = usage->first;
+        reply.statistics.allocated_bytes +=
+            replica.allocated_bytes + replica.snapshot_allocated_bytes;
+        reply.statistics.reserved_bytes += replica.snapshot_reserved_bytes;
+        reply.recent_busy_per_mille += replica.recent_blocks_per_second * 1000 / kMaxStoreRate;
       }
     }
     return {topology, survey};
@@ -117,33 +154,105 @@ class MovePlannerTest : public testing::Test {
   std::vector<Registered<NodeRecord>> nodes_;
   std::vector<VolumeRecord> records_;
   uint64_t capacity_bytes_ = 0;
-  std::map<uint64_t, uint64_t> data_bytes_;  // By volume id.
+  std::map<uint64_t, ReplicaStatus> usage_;  // By volume id.
 };
 
 TEST_F(MovePlannerTest, DataLeavesFillingStoresAndReservationsStayEven) {
   capacity_bytes_ = kTiB;
   AddNodes(3, 1, 4 * kTiB);
   AddVolumes(20);
-  for (uint64_t id = 1; id <= 20; ++id) {
-    records_[id - 1].layout.volume_id = id;
-    data_bytes_[id] = 25 * kGiB;
-  }
+  for (uint64_t id = 1; id <= 20; ++id) usage_[id].allocated_bytes = 25 * kGiB;
   AddNodes(3, 1, 4 * kTiB);
   AddVolumes(20);
   RunUntilConverged();
   EXPECT_EQ(RunRound(), 0);
-  for (auto& [id, data_bytes] : data_bytes_) data_bytes = 45 * kGiB;
+  for (auto& [id, replica] : usage_) replica.allocated_bytes = 45 * kGiB;
   EXPECT_GT(RunUntilConverged(), 0);
   const Placer placer = MakePlacer(Topology(nodes_));
   std::vector<uint64_t> allocated_bytes(nodes_.size());
   for (const VolumeRecord& record : records_) {
     for (const Member& member : record.layout.members) {
-      allocated_bytes[member.store.store_id - 1] += placer.GetDataBytes(record.layout.volume_id);
+      allocated_bytes[member.store.store_id - 1] +=
+          placer.GetUsage(record.layout.volume_id).data_bytes;
     }
   }
   EXPECT_LE(std::ranges::max(allocated_bytes), kTiB * 6 / 10);
   const auto [min_bytes, max_bytes] = std::ranges::minmax(GetReservedBytes());
   EXPECT_LE(max_bytes - min_bytes, kVolumeSize);
+}
+
+TEST_F(MovePlannerTest, BusyVolumesLeaveOverloadedStoresAndReservationsStayEven) {
+  AddUnevenLoad(4000);
+  ASSERT_GT(GetMaxStoreRate(), kMaxStoreRate * 3 / 4);
+  // A busy replica is exchanged for an idle one, and about 15 leave each of three stores.
+  EXPECT_LE(RunUntilConverged(), 2 * 3 * 20);
+  EXPECT_LE(GetMaxStoreRate(), kMaxStoreRate / 2);
+  const auto [min_bytes, max_bytes] = std::ranges::minmax(GetReservedBytes());
+  EXPECT_LE(max_bytes - min_bytes, kVolumeSize);
+  for (auto& [id, replica] : usage_)
+    replica.recent_blocks_per_second = replica.recent_blocks_per_second * 9 / 10;
+  EXPECT_EQ(RunRound(), 0);
+}
+
+TEST_F(MovePlannerTest, UnevenLoadFarFromSaturationMovesNothing) {
+  AddUnevenLoad(2000);
+  EXPECT_EQ(RunRound(), 0);
+}
+
+TEST_F(MovePlannerTest, EvenOverloadMovesNothing) {
+  AddUnevenLoad(4000);
+  for (const VolumeRecord& record : records_)
+    usage_[record.layout.volume_id].recent_blocks_per_second = 4000;
+  EXPECT_EQ(RunRound(), 0);
+}
+
+TEST_F(MovePlannerTest, VolumeThatWouldOverloadAnyStoreStays) {
+  AddUnevenLoad(0);
+  usage_[1].recent_blocks_per_second = kMaxStoreRate;
+  EXPECT_EQ(RunRound(), 0);
+}
+
+TEST_F(MovePlannerTest, SnapshotsCountInPlacementAndBalancing) {
+  AddNodes(3, 1);
+  AddVolumes(1);
+  usage_[1].snapshot_reserved_bytes = 3 * kVolumeSize;
+  AddNodes(1, 1, 3 * kVolumeSize);
+  const PlacementRequest request = MakeReplacementRequest(
+      records_[0].layout, records_[0].layout.members[0].replica_id, PlacementPurpose::kMove);
+  nodes_[*request.replaced_store_id - 1].record.mode.is_draining = true;
+  EXPECT_EQ(RunRound(), 0);
+  AddNodes(1, 1, 4 * kVolumeSize);
+  EXPECT_EQ(RunUntilConverged(), 1);
+  EXPECT_EQ(GetReservedBytes().back(), kVolumeSize);
+}
+
+TEST_F(MovePlannerTest, EachClassIsBalancedAloneAndVolumesFollowTheirClass) {
+  AddNodes(3, 1);
+  SetClass(0, "slow");
+  AddNodes(3, 1);
+  SetClass(3, "fast");
+  AddVolumes(40, kVolumeSize, "fast");
+  EXPECT_EQ(RunRound(), 0);
+  AddNodes(1, 1);
+  SetClass(6, "fast");
+  RunUntilConverged();
+  const uint64_t share_bytes = 30 * kVolumeSize;
+  EXPECT_EQ(GetReservedBytes(),
+            (std::vector<uint64_t>{0, 0, 0, share_bytes, share_bytes, share_bytes, share_bytes}));
+  for (VolumeRecord& record : records_) record.layout.settings.device_class = "slow";
+  EXPECT_EQ(RunUntilConverged(), 3 * 40);
+  const uint64_t all_bytes = 40 * kVolumeSize;
+  EXPECT_EQ(GetReservedBytes(),
+            (std::vector<uint64_t>{all_bytes, all_bytes, all_bytes, 0, 0, 0, 0}));
+}
+
+TEST_F(MovePlannerTest, VolumesWithoutAClassPreferStoresWithoutOne) {
+  AddNodes(6, 1, 10 * kVolumeSize);
+  SetClass(3, "fast");
+  AddVolumes(12);
+  EXPECT_EQ(RunRound(), 0);
+  EXPECT_EQ(GetReservedBytes().front(), 10 * kVolumeSize);
+  EXPECT_EQ(GetReservedBytes().back(), 2 * kVolumeSize);
 }
 
 TEST_F(MovePlannerTest, NewRackOfAFleetIsFilledWithFewMovesAndThenNothingMoves) {
