@@ -53,3 +53,18 @@ checkpoint damaged in both from one torn in both, and rolled back to the one bef
 blocks are in no journal entry. They are now written in turn: a record that has started in the second
 mirror is complete in the first. That adds one write latency to a checkpoint, which overlaps the next
 round.
+
+## The vector state after a checksum
+
+A profile of one deep volume on a Xeon showed ordinary functions, such as the decoding of a message, with up to 8% of a thread each. They had in common that they
+followed a checksum. Debian's ISA-L and xxHash return with the upper halves of the vector registers in use, and walbd's own code uses SSE. Intel processors then
+save or restore those halves at each change of instruction set: the CRC32C of a block and one SSE move took 357 ns, and 81 ns with a `VZEROUPPER` between them.
+Atomic reference counts were the first guess. Earlier profiles came from EPYC machines, which do not have this penalty.
+
+Three alternating runs of 1.5 s with one volume, each process on two cores of a VM whose other cores were compiling:
+
+| Thousands of requests/s | Without `VZEROUPPER` | With |
+|---|--:|--:|
+| Writes at depth 256, NBD | 116, 108, 112 | 149, 123, 135 |
+| The same, vhost-user | 114, 104, 110 | 159, 122, 141 |
+| Reads at depth 128 | 174, 142, 150 | 249, 169, 219 |

@@ -9,12 +9,24 @@
 #include "base/units.h"
 
 namespace walbd {
+namespace {
+
+// ISA-L and xxHash return without a VZEROUPPER. On Intel processors, each later change between SSE
+// and AVX instructions then costs more than the checksum of a block (journal/checksums.md).
+void ClearUpperVectorState() {
+  // NOLINTNEXTLINE(hicpp-no-assembler): the intrinsic needs a function compiled for AVX.
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper" ::: "memory");
+}
+
+}  // namespace
 
 uint32_t ComputeCrc32c(ByteSpan bytes, uint32_t previous) {
   WALBD_CHECK(bytes.size() <= INT_MAX);
   // ISA-L declares the input mutable but only reads it.
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()),
-                      ~previous);
+  const uint32_t crc =
+      ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~previous);
+  ClearUpperVectorState();
+  return crc;
 }
 
 uint32_t ComputeBlockChecksum(const uint8_t* block) {
@@ -24,11 +36,13 @@ uint32_t ComputeBlockChecksum(const uint8_t* block) {
 
 uint32_t ComputeBlockHash(const uint8_t* block, uint64_t salt) {
   const auto hash = static_cast<uint32_t>(XXH3_64bits_withSeed(block, kBlockSize, salt));
+  ClearUpperVectorState();
   return hash == kHoleChecksum ? 1 : hash;
 }
 
 Hash128 ComputeHash128(ByteSpan bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  ClearUpperVectorState();
   return {.low = hash.low64, .high = hash.high64};
 }
 
