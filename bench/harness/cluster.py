@@ -141,6 +141,7 @@ def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
     topology = cluster.topology
     options = ["--gateways", topology.gateway_count, "--journal-size", topology.journal_mib * MIB,
                "--nodes", topology.node_count, *(["--base-port", base_port] if base_port else []),
+               "--stores-per-node", topology.stores_per_node,
                f"--encrypt-local={str(topology.is_encrypted).lower()}"]
     if topology.store_mib:
         options += ["--store-size", topology.store_mib * MIB]

@@ -89,12 +89,13 @@ def build_device_jobs(devices: Sequence[Path], job: Job) -> list[Job]:
 
 
 @contextmanager
-def create_devices(context: Context, medium: str, load: Load) -> Iterator[list[Path]]:
-    """Yields one fully written file or loop device per replica, for a journal and the volumes."""
+def create_devices(context: Context, medium: str, load: Load,
+                   device_count: int = REPLICA_COUNT) -> Iterator[list[Path]]:
+    """Yields fully written files or loop devices, each for a journal and the volumes."""
     size_bytes = (JOURNAL_MIB + load.volume_count * load.volume_mib) * MIB
     devices = []
     with ExitStack() as exit_stack:
-        for index in range(REPLICA_COUNT):
+        for index in range(device_count):
             path = context.directories[medium] / f"device{index}"
             exit_stack.callback(path.unlink, missing_ok=True)
             devices.append(exit_stack.enter_context(attach_loop_device(path, size_bytes))
@@ -114,11 +115,11 @@ def measure_synchronous_write_ms(devices: Sequence[Path]) -> float:
     return extract_metrics(run_fio(build_synchronous_jobs(devices))[0])["write_mean_ms"]
 
 
-def list_mix_streams(load: Load) -> list[tuple[Job, float]]:
+def list_mix_streams(load: Load, device_count: int) -> list[tuple[Job, float]]:
     """Returns the I/O of one replica with no merging or absorption, as jobs and relative rates.
 
     Each block is written twice: in synchronous sequential batches, which have the rate 1, and at a
-    random offset with an occasional sync. Each read goes to one of the replicas.
+    random offset with an occasional sync. Each read goes to one of the devices.
     """
     region = {"offset": JOURNAL_MIB * MIB, "size": load.volume_count * load.volume_mib * MIB,
               "bs": BLOCK_SIZE, "iodepth": 128, "norandommap": 1}
@@ -128,23 +129,24 @@ def list_mix_streams(load: Load) -> list[tuple[Job, float]]:
         ({**region, "rw": "randwrite", "fdatasync": 8192}, blocks_per_batch)]
     if reads_per_write := load.read_percent / (100 - load.read_percent):
         streams.append(({**region, "rw": "randread"},
-                        blocks_per_batch * reads_per_write / REPLICA_COUNT))
+                        blocks_per_batch * reads_per_write / device_count))
     return streams
 
 
 def measure_journaled_write_rate(devices: Sequence[Path], load: Load) -> float:
     """Returns the client writes/s that `devices` allow. Flow weights keep the streams in ratio."""
-    jobs = [job for stream, weight in list_mix_streams(load)
+    count = len(devices)
+    jobs = [job for stream, weight in list_mix_streams(load, count)
             for job in build_device_jobs(devices, {**stream, "flow": round(weight)})]
     rates = [report["write"]["bw_bytes"] / BLOCK_SIZE for report in run_fio(jobs)]
-    return float(min(sum(rates[:REPLICA_COUNT]), sum(rates[REPLICA_COUNT:])) / REPLICA_COUNT)
+    return float(min(sum(rates[:count]), sum(rates[count:])) / count)
 
 
 def measure_synchronous_p99_beside_mix(devices: Sequence[Path], load: Load,
                                        write_rate: float) -> float:
     """Returns the p99 in ms of synchronous 4 KiB writes beside `write_rate` client writes/s."""
     batch_rate = write_rate * BLOCK_SIZE / JOURNAL_BATCH_SIZE
-    jobs: list[Job] = [job for stream, weight in list_mix_streams(load)
+    jobs: list[Job] = [job for stream, weight in list_mix_streams(load, len(devices))
                        for job in build_device_jobs(devices, {
                            **stream, "new_group": 1, "rate_iops": math.ceil(batch_rate * weight)})]
     return extract_metrics(run_fio(build_synchronous_jobs(devices) + jobs)[0])["write_p99_ms"]

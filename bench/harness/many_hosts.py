@@ -8,7 +8,7 @@ from dataclasses import replace
 from . import fio
 from .cluster import Cluster, start_cluster
 from .load_generator import LoadGenerator, start_load
-from .model import Context, Load, Measurement, Row
+from .model import REPLICA_COUNT, Context, Load, Measurement, Row
 from .processes import count_tcp_connections, wait_until
 from .scenarios import add_floor_metrics
 from .steady_state import (build_checked_options, observe_measurement, verify_replicas,
@@ -133,16 +133,33 @@ def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
     return step
 
 
-def measure_device_limits(context: Context, row: Row) -> dict[str, float]:
+def measure_device_limits(context: Context, row: Row,
+                          device_count: int = REPLICA_COUNT) -> dict[str, float]:
     """Returns fio's figures for the row's I/O mix. tmpfs is no device, and has none."""
     if row.topology.medium == "tmpfs":
         return {}
-    with fio.create_devices(context, row.topology.medium, row.load) as devices:
+    with fio.create_devices(context, row.topology.medium, row.load, device_count) as devices:
         device_rate = fio.measure_journaled_write_rate(devices, row.load)
         target_rate = min(CLOSED_LOOP_TARGET, DEVICE_RATE_FRACTION * device_rate)
         return {"device_writes_per_second": device_rate, "target_writes_per_second": target_rate,
                 "device_p99_ms": fio.measure_synchronous_p99_beside_mix(
                     devices, row.load, PARTIAL_LOAD_FRACTION * target_rate)}
+
+
+def add_rate_over_target(result: Measurement, limits: dict[str, float]) -> None:
+    """`limits` is the result of measure_device_limits."""
+    result.metrics |= limits
+    if limits:
+        result.metrics["rate_over_target"] = (result.metrics["writes_per_second"]
+                                              / limits["target_writes_per_second"])
+
+
+def measure_partial_load(load: SteppedLoad, limits: dict[str, float]) -> Measurement:
+    """Measures at the rate of limits["device_p99_ms"], and adds p99_over_device_ms to `limits`."""
+    load.cluster.wait_until_flushed()
+    step = load.measure(PARTIAL_LOAD_FRACTION * limits["target_writes_per_second"])
+    limits["p99_over_device_ms"] = step.metrics["write_p99_ms"] - limits["device_p99_ms"]
+    return step
 
 
 def finish_open_loop(context: Context, row: Row, result: Measurement) -> Measurement:
@@ -170,8 +187,7 @@ def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
     with start_stepped_load(context, row) as load:
         result = search_rate(load.replace_journal_contents(), load.probe, load.measure)
         if limits:
-            step = load.measure(PARTIAL_LOAD_FRACTION * limits["target_writes_per_second"])
-            limits["p99_over_device_ms"] = step.metrics["write_p99_ms"] - limits["device_p99_ms"]
+            measure_partial_load(load, limits)
         load.finish(result)
     result.metrics |= limits
     return finish_open_loop(context, row, result)
@@ -183,8 +199,5 @@ def measure_closed_loop(context: Context, row: Row) -> Measurement:
         load.replace_journal_contents()
         result = load.measure(0)
         load.finish(result)
-    if limits:
-        limits["rate_over_target"] = (result.metrics["writes_per_second"]
-                                      / limits["target_writes_per_second"])
-    result.metrics |= limits
+    add_rate_over_target(result, limits)
     return result

@@ -55,6 +55,7 @@ class Topology:
     gateway_threads: int | None = None
     flusher_count: int | None = None
     node_count: int = REPLICA_COUNT
+    stores_per_node: int = 1
     settings: tuple[tuple[str, str, int], ...] = ()  # A section, a key and a value each.
 
 

@@ -39,13 +39,12 @@ NODE_LOAD = replace(FLEET_LOAD, read_percent=12.5)
 FULL_NODE_LOAD = replace(NODE_LOAD, volume_mib=100 * 1024)
 
 
-def build_node_row(name: str, title: str, load: Load = CLOSED_LOOP, medium: str = "tmpfs") -> Row:
+def build_node_row(name: str, title: str, load: Load = CLOSED_LOOP) -> Row:
     return Row(name, title, single_node.measure_closed_loop,
-               (Target("node_us_per_replica_write",
-                       maximum=13 if (load, medium) == (CLOSED_LOOP, "tmpfs") else None),
+               (Target("node_us_per_replica_write", maximum=13 if load == CLOSED_LOOP else None),
                 Target("writes_per_second"), Target("server_cores"), Target("client_cores"),
                 Target("device_bytes_per_replica_byte")),
-               load, replace(SINGLE_NODE, medium=medium), size_divisor=1)
+               load, SINGLE_NODE, size_divisor=1)
 
 
 def build_closed_loop_row(name: str, title: str, minimum_rate: float | None, block_kib: int,
@@ -55,9 +54,20 @@ def build_closed_loop_row(name: str, title: str, minimum_rate: float | None, blo
                replace(CLOSED_LOOP, block_size=block_kib * KIB), topology, size_divisor=1)
 
 
-def build_device_rows(medium: str) -> tuple[Row, Row]:
-    topology = replace(HOSTS, medium=medium)
+def build_device_rows(medium: str) -> tuple[Row, ...]:
+    topology, node_topology = replace(HOSTS, medium=medium), replace(SINGLE_NODE, medium=medium)
     return (
+        Row(f"{medium}-node-closed", "One node with 200 hosts in a closed loop",
+            single_node.measure_closed_loop,
+            (Target("writes_per_second"), Target("device_writes_per_second"),
+             Target("rate_over_target", minimum=1), Target("node_us_per_replica_write"),
+             Target("server_cores"), Target("device_bytes_per_replica_byte")),
+            CLOSED_LOOP, node_topology, size_divisor=1),
+        Row(f"{medium}-node-latency", "One node's share of the fleet load, at 60% of the target",
+            single_node.measure_latency_against_device,
+            (Target("p99_over_device_ms", maximum=1), Target("write_p99_ms"),
+             Target("device_p99_ms"), Target("writes_per_second"),
+             Target("node_us_per_replica_write")), NODE_LOAD, node_topology, size_divisor=1),
         Row(f"{medium}-hosts-p99", "Fleet load: the highest rate at a p99 of 1 ms",
             many_hosts.measure_rate_at_latency_limit,
             (Target("writes_per_second_at_1_ms"), Target("write_p99_ms"), Target("write_p99.9_ms"),
@@ -102,8 +112,6 @@ ROWS = (
     build_node_row("node-closed-16k", "The same with 16 KiB writes",
                    replace(CLOSED_LOOP, block_size=16 * KIB)),
     build_node_row("node-sequential", "One node with 1 MiB sequential writes", SEQUENTIAL),
-    build_node_row("loop-node-closed", "One node with 200 hosts in a closed loop", medium="loop"),
-    build_node_row("disk-node-closed", "One node with 200 hosts in a closed loop", medium="disk"),
     Row("full-node-p99", "node-p99 with 200 full volumes of 100 GiB",
         full_node.measure_rate_at_latency_limit,
         (Target("writes_per_second_at_1_ms"), Target("rate_over_small", minimum=0.9),
@@ -161,6 +169,9 @@ ROWS = (
     Row("sequential", "1 MiB sequential writes", scenarios.measure_steady_load,
         (Target("write_mib_per_second", minimum=3500), Target("server_cores")), SEQUENTIAL,
         ceph_scenario=ceph.measure_steady_load, size_divisor=1),
+    Row("sequential-4-devices", "The same with four devices a node", scenarios.measure_steady_load,
+        (Target("write_mib_per_second", minimum=3500), Target("server_cores")), SEQUENTIAL,
+        Topology(journal_mib=512, stores_per_node=4), size_divisor=1),
     Row("sequential-read", "1 MiB sequential reads", scenarios.measure_steady_load,
         (Target("read_mib_per_second"), Target("server_cores")),
         replace(SEQUENTIAL, read_percent=100)),

@@ -7,7 +7,8 @@ from dataclasses import replace
 
 from .cluster import start_cluster
 from .load_generator import start_load
-from .many_hosts import SteppedLoad, is_overloaded, meets_latency_limit, search_rate
+from .many_hosts import (SteppedLoad, add_rate_over_target, is_overloaded, measure_device_limits,
+                         measure_partial_load, meets_latency_limit, search_rate)
 from .model import MIB, BenchmarkError, Context, Measurement, Row
 from .processes import Command, restrict_cores
 from .steady_state import compute_prefill_passes
@@ -68,8 +69,21 @@ def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
 
 
 def measure_closed_loop(context: Context, row: Row) -> Measurement:
+    limits = measure_device_limits(context, row, device_count=1)
     with start_node_load(context, row) as load:
         load.replace_journal_contents()
         result = load.measure(0)
         load.finish(result)
+    add_rate_over_target(result, limits)
+    return result
+
+
+def measure_latency_against_device(context: Context, row: Row) -> Measurement:
+    limits = measure_device_limits(context, row, device_count=1)
+    with start_node_load(context, row) as load:
+        load.replace_journal_contents()
+        result = measure_partial_load(load, limits)
+        result.conditions["rate_sustained"] = not is_overloaded(result)
+        load.finish(result)
+    result.metrics |= limits
     return result
