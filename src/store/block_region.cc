@@ -134,7 +134,8 @@ uint64_t CountUnmappedExtents(const ExtentMap& extents, std::span<const BlockRan
   for (const BlockRange& range : blocks) {
     VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
       if (std::exchange(previous_index, logical_index) == logical_index) return;
-      if (extents.Find(logical_index) == nullptr) ++unmapped_count;
+      if (!extents.Contains(logical_index)) ++unmapped_count;
+      __builtin_prefetch(extents.FindSlot(logical_index));  // The append follows the check.
     });
   }
   return unmapped_count;

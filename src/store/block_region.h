@@ -35,6 +35,8 @@ class BlockRegion {
   // Recovery passes the state of the checkpoint, after it has claimed the extents from the pool.
   void RestoreAllocation(const Roaring& mapped_extents, uint64_t replica_count,
                          uint64_t spill_extent_count);
+  // Follows RestoreAllocation.
+  void StartPreload() { tasks_.Spawn(checksums_.PreloadDeltaPages()); }
   // Other shards free extents without notice, so the handler runs some time after each refusal.
   void SetRetryHandler(Callback<> on_retry) { on_retry_ = std::move(on_retry); }
 

@@ -332,7 +332,8 @@ Task<> CheckpointLog::DiscardBefore(uint64_t full_checkpoint_position) {
 }
 
 Task<> CheckpointLog::Compact(uint64_t full_checkpoint_position) {
-  co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0);
+  co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0,
+                          header_.GetFormatVersion() >= kFeatureFormatVersion);
   co_await device_.Sync();
   while (is_scrubbing_) co_await scrubbed_.Wait();
   co_await WriteRoot(full_checkpoint_position);

@@ -15,6 +15,8 @@ constexpr size_t kSectorCount = kBlockSize / kSectorSize;
 constexpr size_t kSectorBodySize = kSectorSize - sizeof(uint32_t);
 constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
 static_assert(kSectorExtents * kSectorCount == kGroupExtents);
+constexpr unsigned kLostFlag = 1;
+constexpr unsigned kOmittedHomeFlag = 1 << kSectorExtents;
 // Spreads a home page's version over the bits of its checksums.
 constexpr uint32_t kVersionMultiplier = 0x9e37'79b1;
 // A write raises a home page's version by one of these. They are powers of 2, so that each version
@@ -64,9 +66,10 @@ void SealSectors(const Superblock& superblock, uint64_t offset, const Buffer& pa
 }  // namespace
 
 DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes,
-                     uint64_t min_version)
+                     uint64_t min_version, std::optional<uint32_t> only_extent)
     : superblock_(superblock), offset_(superblock.GetDeltaPageOffset(group_index)) {
   for (size_t index = 0; index < kSectorCount; ++index) {
+    if (only_extent && *only_extent % kGroupExtents / kSectorExtents != index) continue;
     Sector& sector = sectors_[index];
     if (ComputeSectorResidue(superblock_, offset_, bytes, index) == 0) {
       Decoder decoder(GetSectorBody(bytes, index));
@@ -81,19 +84,35 @@ DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const B
         continue;
       }
     }
-    sector = {.lost_mask = (1 << kSectorExtents) - 1};
+    sector = {.flags = (1 << kSectorExtents) - 1};
+    has_damaged_sector_ = true;
   }
+}
+
+void DeltaPage::Sector::ClearExtent(size_t index) {
+  std::erase_if(entries,
+                [index](const Entry& entry) { return entry.block / kExtentBlocks == index; });
+  flags &= ~((kLostFlag | kOmittedHomeFlag) << index);
+}
+
+bool DeltaPage::IsHomeOmitted(uint32_t extent) const {
+  const Sector& sector = sectors_[extent % kGroupExtents / kSectorExtents];
+  return (sector.flags >> extent % kSectorExtents & kOmittedHomeFlag) != 0;
 }
 
 DeltaPage::ExtentSet DeltaPage::GetLostExtents() const {
   ExtentSet extents;
   for (size_t slot = 0; slot < kGroupExtents; ++slot)
-    extents[slot] = (sectors_[slot / kSectorExtents].lost_mask >> slot % kSectorExtents & 1) != 0;
+    extents[slot] =
+        (sectors_[slot / kSectorExtents].flags >> slot % kSectorExtents & kLostFlag) != 0;
   return extents;
 }
 
-DeltaPage::ExtentSet DeltaPage::GetExtentsWithEntries() const {
-  ExtentSet extents;
+DeltaPage::ExtentSet DeltaPage::GetExtentsWithChanges() const {
+  ExtentSet extents = GetLostExtents();
+  for (uint32_t slot = 0; slot < kGroupExtents; ++slot) {
+    if (IsHomeOmitted(slot)) extents.set(slot);
+  }
   for (size_t index = 0; index < kSectorCount; ++index) {
     for (const Entry& entry : sectors_[index].entries)
       extents.set(index * kSectorExtents + entry.block / kExtentBlocks);
@@ -103,6 +122,7 @@ DeltaPage::ExtentSet DeltaPage::GetExtentsWithEntries() const {
 
 void DeltaPage::ApplyTo(uint32_t extent, ExtentChecksums& checksums) const {
   const size_t slot = extent % kGroupExtents;
+  if (IsHomeOmitted(extent)) checksums.fill(kHoleChecksum);
   if (GetLostExtents()[slot]) checksums.fill(superblock_.GetUnknownChecksum());
   for (const Entry& entry : sectors_[slot / kSectorExtents].entries) {
     if (entry.block / kExtentBlocks == slot % kSectorExtents)
@@ -111,10 +131,16 @@ void DeltaPage::ApplyTo(uint32_t extent, ExtentChecksums& checksums) const {
 }
 
 DeltaPage::ExtentSet DeltaPage::Merge(std::span<const ChecksumUpdate> updates,
-                                      ExtentSet home_extents) {
+                                      ExtentSet home_extents, bool may_omit_homes) {
   for (const ChecksumUpdate& update : updates) {
     const size_t slot = update.extent % kGroupExtents;
-    std::vector<Entry>& entries = sectors_[slot / kSectorExtents].entries;
+    Sector& sector = sectors_[slot / kSectorExtents];
+    if (may_omit_homes && update.count == kExtentBlocks && update.checksum == kHoleChecksum) {
+      sector.ClearExtent(slot % kSectorExtents);
+      sector.flags |= kOmittedHomeFlag << slot % kSectorExtents;
+      continue;
+    }
+    std::vector<Entry>& entries = sector.entries;
     // The second limit bounds the work of many short discards.
     if (update.count > kMaxSectorEntries || entries.size() > 4 * kMaxSectorEntries)
       home_extents[slot] = true;
@@ -148,7 +174,9 @@ void DeltaPage::FitSector(size_t sector_index, ExtentSet& home_extents) {
                   [=](const Entry& entry) { return entry.block / kExtentBlocks == largest; });
   }
   sector.entries = std::move(entries);
-  sector.lost_mask &= ~(home_extents >> first_slot).to_ulong();
+  for (size_t index = 0; index < kSectorExtents; ++index) {
+    if (home_extents[first_slot + index]) sector.ClearExtent(index);
+  }
 }
 
 void DeltaPage::SetVersion(uint64_t version) {
@@ -173,9 +201,7 @@ void DeltaPage::AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page)
 void DeltaPage::ResetExtent(HomePageVersion home_page) {
   Sector& sector = sectors_[home_page.extent % kGroupExtents / kSectorExtents];
   const size_t slot = home_page.extent % kSectorExtents;
-  std::erase_if(sector.entries,
-                [slot](const Entry& entry) { return entry.block / kExtentBlocks == slot; });
-  sector.lost_mask &= ~(1U << slot);
+  sector.ClearExtent(slot);
   sector.versions.home_pages[slot] = home_page.version;
 }
 
@@ -210,7 +236,7 @@ bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer
                      const DeltaPage& delta, ExtentChecksums& checksums) {
   const uint8_t version = delta.GetHomeVersion(extent);
   bool is_intact = !delta.GetLostExtents()[extent % kGroupExtents];
-  for (size_t sector = 0; sector < kSectorCount; ++sector) {
+  for (size_t sector = 0; sector < kSectorCount && !delta.IsHomeOmitted(extent); ++sector) {
     uint32_t* output = &checksums[sector * kSectorChecksums];
     if (IsHomeSectorValid(superblock, extent, home_page, sector, version)) {
       std::memcpy(output, GetSectorBody(home_page, sector).data(), kSectorBodySize);

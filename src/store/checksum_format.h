@@ -5,6 +5,7 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -41,17 +42,25 @@ class DeltaPage {
  public:
   using ExtentSet = std::bitset<kGroupExtents>;
 
-  // A sector with a version below `min_version` has missed a write, and counts as damaged.
+  // A sector with a version below `min_version` has missed a write, and counts as damaged. With
+  // `only_extent`, the sectors that do not serve that extent are left empty.
   DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes,
-            uint64_t min_version);
+            uint64_t min_version, std::optional<uint32_t> only_extent = std::nullopt);
 
+  bool HasDamagedSector() const { return has_damaged_sector_; }
+  // Whether the extent's blocks without an entry are holes, whatever its home page holds.
+  bool IsHomeOmitted(uint32_t extent) const;
   // The extents whose sector was damaged or never written, since their last home page.
   ExtentSet GetLostExtents() const;
-  ExtentSet GetExtentsWithEntries() const;
+  // The extents whose checksums differ from their home pages.
+  ExtentSet GetExtentsWithChanges() const;
   void ApplyTo(uint32_t extent, ExtentChecksums& checksums) const;
   // Adds `updates`, and drops the entries of `home_extents` and of enough other extents to fit.
   // Returns all dropped extents. Their home pages must be durable before this page is written.
-  ExtentSet Merge(std::span<const ChecksumUpdate> updates, ExtentSet home_extents);
+  // With `may_omit_homes`, which needs kFeatureFormatVersion, an update that makes a whole extent
+  // holes needs no home page.
+  ExtentSet Merge(std::span<const ChecksumUpdate> updates, ExtentSet home_extents,
+                  bool may_omit_homes = false);
   // These two need kIntegrityFormatVersion.
   void SetVersion(uint64_t version);
   // Selects a version for the next home page of `extent` under which `old_home_page`, its content
@@ -82,11 +91,13 @@ class DeltaPage {
   };
 
   struct Sector {
-    uint8_t lost_mask = 0;
+    uint8_t flags = 0;  // Bit i: extent i is lost. Bit 4 + i: its home page is omitted.
     std::vector<Entry> entries;
     Versions versions;
 
-    static void VisitFields(auto& self, auto& visit) { visit(self.lost_mask, self.entries); }
+    static void VisitFields(auto& self, auto& visit) { visit(self.flags, self.entries); }
+    // Drops the entries and the flags of the sector's extent `index`.
+    void ClearExtent(size_t index);
   };
 
   void FitSector(size_t sector_index, ExtentSet& home_extents);
@@ -94,12 +105,14 @@ class DeltaPage {
   const Superblock& superblock_;
   const uint64_t offset_;
   std::array<Sector, 8> sectors_;
+  bool has_damaged_sector_ = false;
 };
 
 Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
                       const ExtentChecksums& checksums, uint8_t version);
 
 // Returns false if a sector is damaged or outdated. Its blocks then get the unknown checksum.
+// `home_page` is not read if `delta` omits it.
 bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
                      const DeltaPage& delta, ExtentChecksums& checksums);
 

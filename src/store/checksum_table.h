@@ -19,7 +19,7 @@ namespace walbd {
 //
 //   1. the checkpoint log, until Compact has moved its updates on;
 //   2. the delta page of its group of extents, until that overflows;
-//   3. the extent's home page.
+//   3. the extent's home page, unless the delta page says that the other blocks are holes.
 //
 // Each sector is written atomically and has its own CRC. A sector of a delta page loses an entry
 // only after the home page with that entry has been synced, so every mix of old and new sectors is
@@ -28,8 +28,13 @@ namespace walbd {
 // From kIntegrityFormatVersion on, a full checkpoint has the version of each delta page, and a
 // delta page those of its home pages. A sector that has missed a write therefore counts as damaged.
 //
+// Memory keeps the delta page of a group until all of its extents are loaded, so a load reads only
+// the home page. That takes no more memory than the page of one of the extents will.
+//
 // The result of a failed read is not cached. A compaction waits until it can read what it replaces,
 // or until the page has stayed unreadable for long on a device that reads other blocks.
+//
+// checksum_compaction.cc has the methods that write pages.
 class ChecksumTable {
  public:
   using Checksums = ExtentChecksums;
@@ -44,7 +49,9 @@ class ChecksumTable {
     return &group->pages[extent % kGroupExtents]->checksums;
   }
   // Returns whether Find now succeeds. It is false after a read error.
-  Task<bool> Load(uint32_t extent) { return Load(extent, /*accepts_read_error=*/false); }
+  Task<bool> Load(uint32_t extent) { return Load(extent, /*accepts_read_error=*/false, {}); }
+  // Reads the delta pages of the extents of RemoveAllExcept into memory.
+  Task<> PreloadDeltaPages();
   // Returns the checksums that memory has for `extent`, and the unknown checksum for the others.
   Checksums GetKnownChecksums(uint32_t extent);
   // Reads the pages of `extent` again, if it is loaded and a restart would need them. Returns false
@@ -87,7 +94,8 @@ class ChecksumTable {
   }
   // Writes out the updates so far, without a final sync, and adds the size to `written_bytes`.
   // The delta pages get `version`, which never decreases. It is 0 before kIntegrityFormatVersion.
-  Task<> Compact(uint64_t& written_bytes, uint64_t version);
+  // `may_omit_homes` is that of DeltaPage::Merge.
+  Task<> Compact(uint64_t& written_bytes, uint64_t version, bool may_omit_homes = false);
   // Returns the least version of each delta page after a Compact with at least `next_version`.
   // Trailing zeros are omitted.
   std::vector<uint64_t> ListVersions(uint64_t next_version) const;
@@ -100,6 +108,10 @@ class ChecksumTable {
 
  private:
   using ExtentSet = std::bitset<kGroupExtents>;
+
+  // Background work takes a small share of the device from the flusher.
+  static constexpr size_t kMaxConcurrentGroups = 8;
+  static constexpr uint64_t kWorkPerPage = 64;
 
   struct Page {
     Checksums checksums{};
@@ -119,6 +131,7 @@ class ChecksumTable {
     bool is_compacting = false;
     bool is_writing = false;  // The delta page is being written.
     uint32_t write_count = 0;
+    Buffer delta_page;  // The intact content of the disk, or empty.
     std::vector<ChecksumUpdate> updates;
     std::vector<ChecksumUpdate> compacting_updates;
     std::array<std::unique_ptr<Page>, kGroupExtents> pages;
@@ -128,6 +141,7 @@ class ChecksumTable {
   struct GroupWrite {
     uint32_t group_index = 0;
     uint64_t version = 0;
+    bool may_omit_homes = false;
     Buffer delta_page;
     uint32_t home_page_count = 0;
   };
@@ -142,19 +156,30 @@ class ChecksumTable {
   static void RemoveExtents(Group& group, ExtentSet extents);
   static bool IsOverwritten(const Group& group, uint32_t extent);
   enum class PageState : uint8_t { kIntact, kDamaged, kUnreadable };
-  // The result is meaningless if either page is written meanwhile.
-  Task<PageState> ReadPages(uint32_t extent, Checksums& checksums);
+  struct PageBytes {
+    Buffer home_page;
+    Buffer delta_page;
+  };
+  static bool NeedsDeltaPage(const Group& group) {
+    return !(group.is_loaded | group.is_removed).all();
+  }
+  // Keeps `page`, which a read has returned, if it is intact and the group needs it.
+  void CacheDeltaPage(uint32_t group_index, const Buffer& page);
+  Task<> PreloadDeltaPage(uint32_t group_index);
+  // Reads those of `pages` that are empty. The result is meaningless if either page is written
+  // meanwhile.
+  Task<PageState> ReadPages(uint32_t extent, PageBytes& pages, Checksums& checksums);
   // Reads the durable checksums of `extent`, unless memory has them all. Returns false after a read
-  // error.
-  Task<bool> ReadChecksums(uint32_t extent, Checksums& checksums);
+  // error. `home_page` is empty, or was just read.
+  Task<bool> ReadChecksums(uint32_t extent, Buffer home_page, Checksums& checksums);
   // Applies what memory has for `extent`, which is not loaded, to its durable `checksums`.
   void ApplyUpdates(uint32_t extent, Checksums& checksums);
-  Task<bool> Load(uint32_t extent, bool accepts_read_error);
+  Task<bool> Load(uint32_t extent, bool accepts_read_error, Buffer home_page);
   // Waits after a compaction has failed to read a page, and returns whether it must give the page
   // up. `failure_count` starts at 0 for each page.
   Task<bool> WaitAfterReadError(uint32_t& failure_count);
   Task<Buffer> ReadDeltaPageForCompaction(uint32_t group_index);
-  Task<> LoadForCompaction(uint32_t extent);
+  Task<> LoadForCompaction(uint32_t extent, Buffer home_page);
 
   // Sets the new delta page, and writes the home pages of the extents whose entries it drops.
   Task<> WriteHomePages(GroupWrite& write);

@@ -102,6 +102,7 @@ class DiskStore final : public Store {
   }
   void StartFlushing() {
     core_.checkpoints.ResumeCompaction();
+    core_.region.StartPreload();
     flusher_.Start();
   }
   std::optional<Superblock> PlanSplit() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -32,6 +33,13 @@ class ExtentMap {
     return &(*chunks_[index])[logical_index % kChunkSize];
   }
 
+  // It reads one bit for each extent, which stays in the processor's cache when the mappings do
+  // not.
+  bool Contains(uint32_t logical_index) const {
+    const size_t index = logical_index / kChunkSize;
+    return index < mapped_indexes_.size() && mapped_indexes_[index][logical_index % kChunkSize];
+  }
+
   // Null if the index is not mapped. The pointer is valid until the map is destroyed.
   MappedExtent* Find(uint32_t logical_index) const {
     MappedExtent* mapped = FindSlot(logical_index);
@@ -53,6 +61,8 @@ class ExtentMap {
     const size_t index = logical_index / kChunkSize;
     if (index >= chunks_.size()) chunks_.resize(index + 1);
     if (!chunks_[index]) chunks_[index] = std::make_unique<Chunk>();
+    mapped_indexes_.resize(chunks_.size());
+    mapped_indexes_[index].set(logical_index % kChunkSize);
     ++count_;
     return (*chunks_[index])[logical_index % kChunkSize] = {.extent = extent};
   }
@@ -60,6 +70,7 @@ class ExtentMap {
   void Erase(uint32_t logical_index) {
     if (MappedExtent* mapped = Find(logical_index)) {
       *mapped = {};
+      mapped_indexes_[logical_index / kChunkSize].reset(logical_index % kChunkSize);
       --count_;
     }
   }
@@ -71,6 +82,7 @@ class ExtentMap {
   using Chunk = std::array<MappedExtent, kChunkSize>;
 
   std::vector<std::unique_ptr<Chunk>> chunks_;
+  std::vector<std::bitset<kChunkSize>> mapped_indexes_;  // By chunk.
   uint32_t count_ = 0;
 };
 

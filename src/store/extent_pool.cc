@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "store/superblock.h"
 
 namespace walbd {
 namespace {
@@ -51,9 +52,16 @@ void ExtentPool::StoreWithheld(uint32_t shard_index, WithheldExtents withheld) {
   estimated_counts_[shard_index] = withheld.estimated_count;
 }
 
-uint32_t ExtentPool::TakeLowestExtent() {
+uint32_t ExtentPool::TakeExtent(uint32_t shard_index) {
   WALBD_CHECK(free_count_ > 0);
-  const uint32_t extent = free_extents_.minimum();
+  last_group_indexes_[shard_index].reset();
+  auto next = free_extents_.begin();
+  while (next != free_extents_.end() &&
+         std::ranges::count(last_group_indexes_, *next / kGroupExtents) > 0) {
+    next.equalorlarger(RoundUp(*next + 1, kGroupExtents));
+  }
+  const uint32_t extent = next != free_extents_.end() ? *next : free_extents_.minimum();
+  last_group_indexes_[shard_index] = extent / kGroupExtents;
   free_extents_.remove(extent);
   --free_count_;
   return extent;
@@ -76,14 +84,14 @@ bool ExtentPool::TryWithhold(uint32_t shard_index, WithheldExtents withheld) {
 uint32_t ExtentPool::Allocate(uint32_t shard_index, WithheldExtents withheld) {
   const std::scoped_lock lock(mutex_);
   StoreWithheld(shard_index, withheld);
-  return TakeLowestExtent();
+  return TakeExtent(shard_index);
 }
 
 std::optional<uint32_t> ExtentPool::AllocateEstimated(uint32_t shard_index) {
   const std::scoped_lock lock(mutex_);
   if (free_count_ <= SumShardCounts(guaranteed_counts_)) return std::nullopt;
   --estimated_counts_[shard_index];
-  return TakeLowestExtent();
+  return TakeExtent(shard_index);
 }
 
 bool ExtentPool::TryAllocateSpare(uint32_t extent) {

@@ -17,9 +17,12 @@ struct WithheldExtents {
 };
 
 // The free extents of the block region and the reservations of replicas, for all shards of a store.
-// The lowest extent is used first, which keeps a sparse file compact. It is thread-safe; a write to
-// a mapped extent does not use it.
-// The free extents that no shard withholds are spare.
+// It is thread-safe; a write to a mapped extent does not use it. The free extents that no shard
+// withholds are spare.
+//
+// The lowest extent is used first, which keeps a sparse file compact. A shard skips the groups in
+// which the others last allocated while any other extent is free, because every shard that has an
+// extent in a group writes a delta page for it (journal/full-node.md).
 class ExtentPool {
  public:
   // All extents are free at first.
@@ -56,11 +59,12 @@ class ExtentPool {
   // The caller holds `mutex_`.
   uint64_t CountWithheld() const;
   void StoreWithheld(uint32_t shard_index, WithheldExtents withheld);
-  uint32_t TakeLowestExtent();
+  uint32_t TakeExtent(uint32_t shard_index);
 
   mutable std::mutex mutex_;
   Roaring free_extents_;
   uint64_t free_count_ = 0;
+  std::array<std::optional<uint32_t>, kMaxShardCount> last_group_indexes_;
   ShardCounts guaranteed_counts_{};
   ShardCounts estimated_counts_{};
   ShardCounts reserved_counts_{};

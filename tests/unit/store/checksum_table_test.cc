@@ -67,7 +67,7 @@ class ChecksumTableTest : public testing::Test {
     is_compacting_ = true;
     const auto update_count = std::ssize(log_);
     const std::vector<uint64_t> versions = table_->ListVersions(++compaction_count_);
-    co_await table_->Compact(written_bytes_, compaction_count_);
+    co_await table_->Compact(written_bytes_, compaction_count_, may_omit_homes_);
     co_await device_->Sync();
     root_versions_ = versions;
     log_.erase(log_.begin(), log_.begin() + update_count);
@@ -95,10 +95,15 @@ class ChecksumTableTest : public testing::Test {
   uint64_t compaction_count_ = 0;
   uint64_t written_bytes_ = 0;
   bool is_compacting_ = false;
+  bool may_omit_homes_ = false;
   TaskGroup tasks_;
 };
 
-TEST_F(ChecksumTableTest, S12UpdatesAndLoadsDuringCompactionsSurvivePowerCuts) {
+// The parameter is whether home pages may be omitted.
+class ChecksumPowerCutTest : public ChecksumTableTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ChecksumPowerCutTest, S12UpdatesAndLoadsDuringCompactionsSurvivePowerCuts) {
+  may_omit_homes_ = GetParam();
   for (int boot = 0; boot < 1000 && !HasFailure(); ++boot) {
     is_compacting_ = false;
     for (uint32_t step = Generate(100); step > 0; --step) {
@@ -108,6 +113,19 @@ TEST_F(ChecksumTableTest, S12UpdatesAndLoadsDuringCompactionsSurvivePowerCuts) {
     }
     Restart();
   }
+  for (uint32_t extent = 0; extent < kExtentCount; ++extent)
+    simulation_.RunTask(LoadAndVerify(extent));
+}
+
+INSTANTIATE_TEST_SUITE_P(OmittedHomes, ChecksumPowerCutTest, testing::Bool());
+
+TEST_F(ChecksumTableTest, ExtentsWithFewWritesTakeNoHomePageAndNoMemory) {
+  may_omit_homes_ = true;
+  ApplyRandomWrites(2UL * kExtentCount);
+  simulation_.RunTask(Compact());
+  EXPECT_EQ(written_bytes_, superblock_.GetGroupCount() * kBlockSize);
+  EXPECT_EQ(table_->Find(0), nullptr);
+  Restart();
   for (uint32_t extent = 0; extent < kExtentCount; ++extent)
     simulation_.RunTask(LoadAndVerify(extent));
 }

@@ -19,6 +19,7 @@ class LostWriteTest : public testing::Test {
     for (uint64_t index = 0; index < kGroupExtents; ++index)
       harness.AppendStable(GetLog(), MakeWrite({index * kExtentBlocks, 1}, 10));
     harness.AppendStable(GetLog(), MakeWrite({500, 1}, 10));
+    harness.AppendStable(GetLog(), MakeZero({600, 200}));  // It does not fit a delta sector.
     CompactLog();
   }
 
@@ -114,6 +115,27 @@ TEST_F(LostWriteTest, UnreadablePageDoesNotHideTheLastBlockOfTheLargestReplica) 
   harness.WaitUntil([&list] { return list.has_value(); });
 
   EXPECT_THAT(list.value_or(BlockList()).ranges, ElementsAre(BlockRange{kBlockCount - 1, 1}));
+}
+
+TEST_F(LostWriteTest, StaleDeltaPageDoesNotOmitAHomePageAgain) {
+  AppendAndLoseWrite(MakeWrite({kExtentBlocks + 1, 200}, 11),
+                     harness.superblock.GetDeltaPageOffset(0));
+  EXPECT_THAT(harness.Read(GetLog(), {kExtentBlocks + 1, 1}), ElementsAre(kDamagedTag));
+}
+
+TEST_F(LostWriteTest, ColdReadTakesAHomePageOnlyIfTheExtentHasOne) {
+  harness.simulation.RunFor(1s);
+  uint32_t read_count = 0;
+  harness.disk.GetOptions().get_extra_delay = [&](sim::DiskOperation operation, uint64_t,
+                                                  uint64_t) {
+    if (operation == sim::DiskOperation::kRead) ++read_count;
+    return Duration::zero();
+  };
+  EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, kHoleTag));
+  EXPECT_EQ(read_count, 2U);
+  EXPECT_THAT(harness.Read(GetLog(), {kExtentBlocks, 2}), ElementsAre(10, kHoleTag));
+  EXPECT_EQ(read_count, 3U);
+  harness.disk.GetOptions().get_extra_delay = nullptr;
 }
 
 // The parameter is whether the home page is damaged, and not the delta page.

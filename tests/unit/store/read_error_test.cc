@@ -22,6 +22,16 @@ class ReadErrorTest : public testing::Test {
   ReplicaLog& GetLog() const { return harness.GetReplica(1); }
   Tags ReadBlocks() { return harness.Read(GetLog(), {0, 2}); }
 
+  // Memory has no copy of the first delta page afterwards.
+  void RestartWithoutDeltaPage() {
+    const uint64_t offset = harness.superblock.GetDeltaPageOffset(0);
+    harness.Kill();
+    harness.disk.FailNextReads(offset, UINT32_MAX);
+    harness.Restart();
+    harness.simulation.RunFor(10ms);
+    harness.disk.FailNextReads(offset, 0);
+  }
+
   void RunUntilCompacted(uint64_t replica_id) {
     const uint64_t count = harness.simulation.GetEventCount("store.compaction");
     const WriteLoad load(harness, harness.CreateReplica(replica_id, 4096));
@@ -75,7 +85,7 @@ TEST_F(ReadErrorTest, OneFailedReadOfAHomePageDamagesNoBlock) {
 
 TEST_F(ReadErrorTest, OneFailedReadOfADeltaPageInACompactionDamagesNoBlock) {
   RunUntilCompacted(2);
-  harness.Restart();
+  RestartWithoutDeltaPage();
   harness.WaitUntilDrained();
   harness.disk.FailNextReads(harness.superblock.GetDeltaPageOffset(0), 1);
   RunUntilCompacted(3);
@@ -85,7 +95,7 @@ TEST_F(ReadErrorTest, OneFailedReadOfADeltaPageInACompactionDamagesNoBlock) {
 
 TEST_F(ReadErrorTest, FailedLoadOfChecksumsIsNeitherCachedNorWrittenBack) {
   RunUntilCompacted(2);
-  harness.Restart();
+  RestartWithoutDeltaPage();
   harness.disk.GetOptions().read_error_probability = 1;
   EXPECT_THAT(ReadBlocks(), ElementsAre(kDamagedTag, kDamagedTag));
   harness.AppendStable(GetLog(), MakeZero({100, 200}));
@@ -99,7 +109,7 @@ TEST_F(ReadErrorTest, FailedLoadOfChecksumsIsNeitherCachedNorWrittenBack) {
 
 TEST_F(ReadErrorTest, CompactionWaitsForADeviceThatFailsEveryRead) {
   RunUntilCompacted(2);
-  harness.Restart();
+  RestartWithoutDeltaPage();
   harness.WaitUntilDrained();
   harness.disk.GetOptions().read_error_probability = 1;
   RunLoad(3, 5min);
@@ -124,14 +134,25 @@ TEST_F(ReadErrorTest, CompactionWaitsForAHomePageThatIsBrieflyUnreadable) {
 
 TEST_F(ReadErrorTest, BlocksOfALostDeltaPageAreReportedWithoutARead) {
   RunUntilCompacted(2);
+  harness.Kill();
+  harness.disk.MarkUnreadable(harness.superblock.GetDeltaPageOffset(0));
   harness.Restart();
   DamageRecorder recorder;
   GetLog().SetObserver(&recorder);
-  harness.disk.MarkUnreadable(harness.superblock.GetDeltaPageOffset(0));
   RunUntilCompacted(3);
   harness.simulation.RunFor(1s);
   EXPECT_EQ(recorder.damaged_blocks.size(), kExtentBlocks);
   harness.Copy(*GetLog().CreateCopier(), {0, 2}, 10);
+  EXPECT_THAT(ReadBlocks(), ElementsAre(10, 11));
+}
+
+TEST_F(ReadErrorTest, CompactionRestoresAnUnreadableDeltaPageFromMemory) {
+  RunUntilCompacted(2);
+  harness.Restart();
+  harness.simulation.RunFor(1s);
+  harness.disk.MarkUnreadable(harness.superblock.GetDeltaPageOffset(0));
+  RunUntilCompacted(3);
+  harness.Restart();
   EXPECT_THAT(ReadBlocks(), ElementsAre(10, 11));
 }
 

@@ -13,9 +13,10 @@ constexpr uint32_t kTestShardCount = 3;
 
 class ShardTest : public testing::Test {
  protected:
-  explicit ShardTest(double overcommit_ratio = 1)
-      : harness({.store = {.overcommit_ratio = overcommit_ratio}, .shard_count = kTestShardCount}) {
-  }
+  explicit ShardTest(double overcommit_ratio = 1, uint64_t device_size = 256 * kMiB)
+      : harness({.device_size = device_size,
+                 .store = {.overcommit_ratio = overcommit_ratio},
+                 .shard_count = kTestShardCount}) {}
 
   // Replica `index + 1` is in shard `index`.
   void CreateReplicaInEachShard() {
@@ -89,9 +90,25 @@ TEST_F(OvercommittedShardTest, WriteThatWaitsForAnExtentResumesWhenAnotherShardF
   load.StopAndVerify();
 }
 
+TEST(ExtentPoolTest, ShardsFillSeparateGroupsUntilNoOtherExtentIsFree) {
+  ExtentPool pool(2 * kGroupExtents);
+  for (uint32_t index = 0; index < kGroupExtents; ++index) {
+    EXPECT_EQ(pool.Allocate(0, {}), index);
+    if (index < 3) {
+      EXPECT_EQ(pool.Allocate(1, {}), kGroupExtents + index);
+    }
+  }
+  EXPECT_EQ(pool.Allocate(0, {}), kGroupExtents + 3);
+}
+
+class SharedGroupTest : public ShardTest {
+ protected:
+  SharedGroupTest() : ShardTest(/*overcommit_ratio=*/1, /*device_size=*/512 * kMiB) {}
+};
+
 // Shard 0's delta sector keeps entries for the extent that it has freed. They are evicted when the
 // sector overflows.
-TEST_F(ShardTest, CompactionLeavesTheHomePageOfAnotherShardsExtentAlone) {
+TEST_F(SharedGroupTest, CompactionLeavesTheHomePageOfAnotherShardsExtentAlone) {
   ReplicaLog& first_log = harness.CreateReplica(1, 2 * kExtentBlocks, 0);
   harness.CreateReplica(2, kExtentBlocks, 1);
   harness.CreateReplica(3, 1, 0);
@@ -102,6 +119,9 @@ TEST_F(ShardTest, CompactionLeavesTheHomePageOfAnotherShardsExtentAlone) {
       harness.simulation.RunTask(harness.MoveReplica(3, shard_index));
   };
   WriteFirstBlockOfExtents(first_log, 2);
+  // Shard 1 avoids the group in which shard 0 has last allocated.
+  WriteFirstBlockOfExtents(harness.CreateReplica(5, uint64_t{kGroupExtents} * kExtentBlocks, 0),
+                           kGroupExtents);
   compact_both_shards();
   harness.AppendStable(first_log, MakeWrite({1, 60}, 200));
   compact_both_shards();
