@@ -80,7 +80,7 @@ Task<Result<VolumeLayout>> GrantVolume(ClusterAccess cluster, std::string name,
     return {};
   };
   const std::string action = fmt::format("grant volume {} to gateway {}", name, gateway_name);
-  co_return co_await RunAudited(cluster.metadata, action, UpdateSettings(cluster, name, edit));
+  co_return co_await RunAudited(cluster, action, UpdateSettings(cluster, name, edit));
 }
 
 std::string DetachVolumeOperation::DescribeSubject() const {
@@ -100,7 +100,7 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   }
   const std::string action = fmt::format("detach {}{}", operation.DescribeSubject(),
                                          operation.options.is_forced ? " by force" : "");
-  co_return co_await RunAudited(cluster.metadata, action,
+  co_return co_await RunAudited(cluster, action,
                                 DetachVolume(cluster, operation.name, operation.options));
 }
 
@@ -112,13 +112,13 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                          operation.is_unverified ? "an unverified" : "a",
                                          operation.name, operation.gateway_name);
   const auto start = operation.is_unverified ? StartUnverifiedHandover : StartHandover;
-  co_return co_await RunAudited(cluster.metadata, action,
+  co_return co_await RunAudited(cluster, action,
                                 start(cluster, operation.name, operation.gateway_name));
 }
 
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             const EndHandoverOperation& operation) {
-  return RunAudited(cluster.metadata, "end the handover of volume " + operation.name,
+  return RunAudited(cluster, "end the handover of volume " + operation.name,
                     EndHandover(cluster, operation.name));
 }
 
@@ -128,7 +128,7 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   if (!exists) co_return std::unexpected(exists.error());
   const std::string action =
       fmt::format("takeover of volume {} for gateway {}", operation.name, operation.gateway_name);
-  co_return co_await RunAudited(cluster.metadata, action,
+  co_return co_await RunAudited(cluster, action,
                                 TakeOverVolume(cluster, operation.name, operation.gateway_name));
 }
 
@@ -162,7 +162,7 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, EvacuateVolumeOperation ope
       fmt::format("takeover of volume {} from gateway {}", layout.name, operation.source_name);
   const DetachOptions options{.gateway_name = operation.source_name, .is_forced = true};
   Result<VolumeLayout> changed =
-      co_await RunAudited(cluster.metadata, action, DetachVolume(cluster, layout.name, options));
+      co_await RunAudited(cluster, action, DetachVolume(cluster, layout.name, options));
   if (changed && layout.settings.IsHandoverDestination(operation.source_name)) {
     const EndHandoverOperation end_handover{layout.name};
     changed = co_await ExecuteOperation(cluster, end_handover);
@@ -193,8 +193,7 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   const std::string action = fmt::format("create attachment {} of volume {} at gateway {}",
                                          attachment.name, layout.name, attachment.gateway_name);
   const OwnershipCommand command = attachment;
-  status =
-      co_await RunAudited(cluster.metadata, action, RunOwnershipCommand(cluster, layout, command));
+  status = co_await RunAudited(cluster, action, RunOwnershipCommand(cluster, layout, command));
   if (!status) co_return std::unexpected(status.error());
   const Result<VolumeLayout> granted =
       co_await GrantVolume(cluster, layout.name, attachment.gateway_name);
@@ -210,7 +209,7 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, DeleteAttachmentOperation o
   const std::string action =
       fmt::format("delete attachment {} of volume {}", operation.name, operation.volume_name);
   const OwnershipCommand command = DeleteAttachmentCommand{operation.name};
-  co_return co_await RunAudited(cluster.metadata, action,
+  co_return co_await RunAudited(cluster, action,
                                 RunOwnershipCommand(cluster, volume->record.layout, command));
 }
 

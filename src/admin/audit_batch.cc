@@ -27,12 +27,14 @@ std::string DescribeLocalUser() {
                      sudo_user != nullptr ? fmt::format(", sudo from {}", sudo_user) : "");
 }
 
-std::string DescribeAuthor() {
+std::string DescribeAuthor(const PeerIdentity* requester) {
   const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
   if (!credentials) return "a process without a certificate";
-  const PeerIdentity& identity = credentials->GetIdentity();
+  const PeerIdentity& own = credentials->GetIdentity();
+  const PeerIdentity& identity = requester != nullptr ? *requester : own;
   return fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
-                     GetRoleName(identity.role), identity.name, DescribeLocalUser());
+                     GetRoleName(identity.role), identity.name,
+                     requester != nullptr ? "API of " + own.name : DescribeLocalUser());
 }
 
 // An operation of several steps may have taken some of them before any error.
@@ -44,11 +46,12 @@ std::string DescribeOutcome(const Status& result) {
 
 }  // namespace
 
-AuditBatch::AuditBatch(KeyValueStore& store, std::vector<std::string> actions)
+AuditBatch::AuditBatch(KeyValueStore& store, std::vector<std::string> actions,
+                       const PeerIdentity* requester)
     : store_(store),
       batch_id_(store.GetLoop().GenerateRandom()),
       actions_(std::move(actions)),
-      author_(DescribeAuthor()) {}
+      author_(DescribeAuthor(requester)) {}
 
 // RecordResults reports a failure of etcd.
 Task<> AuditBatch::RecordStart() {

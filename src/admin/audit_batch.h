@@ -10,15 +10,19 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "metadata/key_value_store.h"
+#include "controller/admin.h"
 
 namespace walbd {
 
 // The audit lines of `actions`, such as "delete volume vm1". Each starts with the time, the
-// certificate, and the local user and host. `store` outlives it.
+// certificate, and the local user and host or the controller that serves `requester`. `store`
+// outlives it.
 class AuditBatch {
  public:
-  AuditBatch(KeyValueStore& store, std::vector<std::string> actions);
+  AuditBatch(KeyValueStore& store, std::vector<std::string> actions,
+             const PeerIdentity* requester = nullptr);
+  AuditBatch(ClusterAccess cluster, std::vector<std::string> actions)
+      : AuditBatch(cluster.metadata, std::move(actions), cluster.requester) {}
 
   // Writes the lines as "not confirmed", which is what an interrupted command leaves.
   Task<> RecordStart();
@@ -40,8 +44,8 @@ class AuditBatch {
 
 // Runs `change`, which has not started, and records `action` before and after it.
 template <typename T>
-Task<Result<T>> RunAudited(KeyValueStore& store, std::string action, Task<Result<T>> change) {
-  AuditBatch audit(store, std::vector(1, action));
+Task<Result<T>> RunAudited(ClusterAccess cluster, std::string action, Task<Result<T>> change) {
+  AuditBatch audit(cluster, std::vector(1, action));
   co_await audit.RecordStart();
   Result<T> result = co_await std::move(change);
   const Status status = result ? Status() : std::unexpected(result.error());

@@ -203,8 +203,8 @@ Result<CatalogBackup> DecodeCatalogBackup(std::string_view text) {
 Task<Result<size_t>> RestoreCatalogBackup(ClusterAccess cluster, CatalogBackup backup) {
   Status status = co_await RestoreClusterRecord(cluster.metadata, backup.cluster);
   if (!status) co_return std::unexpected(status.error());
-  AuditBatch audit(cluster.metadata, {fmt::format("restore the catalog from a backup of {} volumes",
-                                                  backup.CountVolumes())});
+  AuditBatch audit(cluster, {fmt::format("restore the catalog from a backup of {} volumes",
+                                         backup.CountVolumes())});
   co_await audit.RecordStart();
   size_t volume_count = 0;
   for (int attempt = 0; attempt < kMaxRestoreAttempts; ++attempt) {

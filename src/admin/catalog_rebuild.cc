@@ -32,7 +32,7 @@ Task<Result<ConfirmationReport>> ConfirmDespiteConflicts(ClusterAccess cluster,
   if (ignores_absent_stores && !is_confirmed) {
     actions.emplace_back("confirm the catalog without its absent stores");
   }
-  AuditBatch audit(cluster.metadata, actions);
+  AuditBatch audit(cluster, actions);
   if (!actions.empty()) co_await audit.RecordStart();
   Result<ConfirmationReport> report;
   for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
@@ -75,8 +75,15 @@ class CatalogRebuilder {
     options_.volume_ids.empty() ? MarkNameConflicts() : AssignFreeNames();
     if (!options_.is_dry_run) {
       const IndexedTask restore = [&](size_t index) { return Restore(volumes_[index]); };
+      // One line, because a line for each volume could displace the log.
+      AuditBatch audit(
+          cluster_, std::vector<std::string>(
+                        volumes_.empty() ? 0 : 1,
+                        fmt::format("rebuild the records of up to {} volumes", volumes_.size())));
+      co_await audit.RecordStart();
       co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
                                restore);
+      co_await audit.RecordResult(Status());
     }
     co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_),
                             std::move(*confirmation)};

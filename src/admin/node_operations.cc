@@ -7,6 +7,7 @@
 
 #include "admin/audit_batch.h"
 #include "io/address.h"
+#include "metadata/format_status.h"
 
 namespace walbd {
 namespace {
@@ -19,7 +20,7 @@ Task<Status> ChangeNodes(ClusterAccess cluster, NodeNames node_names, std::strin
     if (Status valid = ValidateName("node", name); !valid) co_return valid;
   }
   action += fmt::format(" {}", fmt::join(node_names, ", "));
-  co_return co_await RunAudited(cluster.metadata, action, std::move(change));
+  co_return co_await RunAudited(cluster, action, std::move(change));
 }
 
 }  // namespace
@@ -74,12 +75,17 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, AdoptStoreOperation operati
   const std::string action =
       fmt::format("adopt store {:016x} on node {}{}", adoption.store.store_id, adoption.node_name,
                   adoption.is_forced ? " by force" : "");
-  co_return co_await RunAudited(cluster.metadata, action, AdoptStore(cluster, adoption));
+  co_return co_await RunAudited(cluster, action, AdoptStore(cluster, adoption));
 }
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveGatewayOperation& operation) {
-  return RunAudited(cluster.metadata, "remove gateway " + operation.name,
+  return RunAudited(cluster, "remove gateway " + operation.name,
                     RemoveGateway(cluster, operation.name));
+}
+
+Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveControllerOperation& operation) {
+  return RunAudited(cluster, "remove controller " + operation.name,
+                    RemoveProcessRecord(cluster.metadata, Role::kController, operation.name));
 }
 
 }  // namespace walbd

@@ -61,4 +61,10 @@ struct RemoveGatewayOperation {
 };
 Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveGatewayOperation& operation);
 
+// Fails with kConflict while the controller holds its lease.
+struct RemoveControllerOperation {
+  std::string name;
+};
+Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveControllerOperation& operation);
+
 }  // namespace walbd

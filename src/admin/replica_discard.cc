@@ -62,7 +62,7 @@ Task<Status> DiscardKeptReplicas(ClusterAccess cluster, std::vector<KeptReplica>
     actions.push_back(fmt::format("discard replica {:016x} of volume {} on {}", replica.replica_id,
                                   replica.volume_name, replica.node_name));
   }
-  AuditBatch audit(cluster.metadata, std::move(actions));
+  AuditBatch audit(cluster, std::move(actions));
   co_await audit.RecordStart();
   const Status status = co_await RecordDiscardedReplicas(cluster, std::move(replicas));
   co_await audit.RecordResult(status);

@@ -22,6 +22,9 @@ Status ApplyLimit(const SettingsChange::Limit& option, std::string_view name, Ra
 }  // namespace
 
 Status SettingsChange::Validate() const {
+  for (const auto& [key, value] : labels) {
+    if (Status valid = Label{key, value.value_or("")}.Validate(); !valid) return valid;
+  }
   if (std::max(request_limit.per_second, request_limit.burst) > kMaxRequestCount) {
     return MakeError(ErrorCode::kInvalidArgument, "--iops or --iops-burst exceeds {}",
                      kMaxRequestCount);
@@ -43,6 +46,8 @@ Status SettingsChange::ValidateForNewVolume() const {
 }
 
 Status SettingsChange::ApplyTo(VolumeSettings& settings) const {
+  for (const auto& [key, value] : labels) SetLabel(settings.labels, key, value);
+  if (Status valid = ValidateLabels(settings.labels); !valid) return valid;
   settings.is_read_only = is_read_only.value_or(settings.is_read_only);
   settings.device_class = device_class.value_or(settings.device_class);
   if (Status applied = ApplyLimit(request_limit, "--iops", settings.request_limit); !applied) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -31,6 +32,7 @@ struct SettingsChange {
   Limit byte_limit;
   std::optional<bool> is_read_only;
   std::optional<std::string> device_class;  // Empty for any store.
+  std::map<std::string, std::optional<std::string>> labels;  // An absent value removes the label.
 };
 
 }  // namespace walbd

@@ -11,6 +11,7 @@ namespace walbd {
 struct CreateSnapshotOperation {
   std::string volume_name;
   std::string name;
+  bool allows_existing = false;  // An existing one is returned, after FinishSnapshot.
 };
 Task<Result<SnapshotRecord>> ExecuteOperation(ClusterAccess cluster,
                                               CreateSnapshotOperation operation);
@@ -18,6 +19,7 @@ Task<Result<SnapshotRecord>> ExecuteOperation(ClusterAccess cluster,
 struct DeleteSnapshotOperation {
   std::string volume_name;
   std::string name;
+  bool allows_missing = false;  // Succeeds if the snapshot or its volume does not exist.
 };
 Task<Status> ExecuteOperation(ClusterAccess cluster, DeleteSnapshotOperation operation);
 

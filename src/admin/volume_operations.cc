@@ -7,8 +7,10 @@
 #include "controller/attachment_admin.h"
 #include "controller/device_class.h"
 #include "controller/settings_update.h"
+#include "controller/volume_rename.h"
 #include "io/concurrency.h"
 #include "metadata/catalog.h"
+#include "metadata/catalog_epoch.h"
 
 namespace walbd {
 namespace {
@@ -24,6 +26,55 @@ Result<VolumeSpec> MakeVolumeSpec(const CreateVolumeOperation& operation) {
   if (status) status = operation.settings.ApplyTo(spec.settings);
   if (!status) return std::unexpected(std::move(status.error()));
   return spec;
+}
+
+Task<Status> RequireFormatForLabels(ClusterAccess cluster, const SettingsChange& change) {
+  if (change.labels.empty()) co_return Status();
+  Catalog catalog(cluster.metadata);
+  co_return co_await catalog.RequireFormatVersion(kFeatureFormatVersion, "a label");
+}
+
+// Replaces the result of a creation of `name` that found the name taken, if `operation` allows it.
+Task<> AcceptExistingVolume(ClusterAccess cluster, const CreateVolumeOperation& operation,
+                            std::string name, Result<VolumeLayout>& result) {
+  if (result || result.error().code != ErrorCode::kAlreadyExists || !operation.allows_existing)
+    co_return;
+  Catalog catalog(cluster.metadata);
+  result = co_await catalog.LookUpVolume(name);
+  if (!result && result.error().code == ErrorCode::kNotFound) {
+    result =
+        MakeError(ErrorCode::kConflict, "volume {} was deleted by a concurrent operation", name);
+  }
+  if (!result) co_return;
+  VolumeSettings settings = result->settings;
+  if (result->size_bytes != operation.size_bytes) {
+    result = MakeError(ErrorCode::kAlreadyExists, "volume {} already exists with {} bytes", name,
+                       result->size_bytes);
+  } else if (!operation.settings.ApplyTo(settings) || settings != result->settings) {
+    result =
+        MakeError(ErrorCode::kAlreadyExists, "volume {} already exists with other settings", name);
+  }
+}
+
+Task<Result<VolumeLayout>> CreateOrAcceptVolume(ClusterAccess cluster,
+                                                const CreateVolumeOperation& operation,
+                                                VolumeSpec spec) {
+  Task<Result<VolumeLayout>> creation = operation.queue != nullptr
+                                            ? operation.queue->CreateVolume(spec)
+                                            : CreateVolume(cluster, spec);
+  Result<VolumeLayout> layout = co_await std::move(creation);
+  co_await AcceptExistingVolume(cluster, operation, spec.name, layout);
+  co_return layout;
+}
+
+// Another request, or the controller, may finish the deletion first. Only a tombstone shows that,
+// because a rename also frees the name.
+Task<Status> DeleteUnlessDeleted(ClusterAccess cluster, std::string name, DeleteOptions options) {
+  const Status deleted = co_await DeleteVolume(cluster, name, options);
+  if (deleted || IsTransient(deleted.error())) co_return deleted;
+  Catalog catalog(cluster.metadata);
+  const Result<bool> has_tombstone = co_await catalog.HasTombstone(options.volume_id.value_or(0));
+  co_return has_tombstone.value_or(false) ? Status() : deleted;
 }
 
 Status CheckCanBecomeReadOnly(const VolumeStatus& volume, const VolumeSettings& settings) {
@@ -67,9 +118,11 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             CreateVolumeOperation operation) {
   const Result<VolumeSpec> spec = MakeVolumeSpec(operation);
   if (!spec) co_return std::unexpected(spec.error());
+  const Status supported = co_await RequireFormatForLabels(cluster, operation.settings);
+  if (!supported) co_return std::unexpected(supported.error());
   const std::string action =
       fmt::format("create volume {} of {} bytes", spec->name, spec->size_bytes);
-  co_return co_await RunAudited(cluster.metadata, action, CreateVolume(cluster, *spec));
+  co_return co_await RunAudited(cluster, action, CreateOrAcceptVolume(cluster, operation, *spec));
 }
 
 Task<Result<std::vector<Result<VolumeLayout>>>> ExecuteOperation(
@@ -80,15 +133,21 @@ Task<Result<std::vector<Result<VolumeLayout>>>> ExecuteOperation(
   }
   const Result<VolumeSpec> spec = MakeVolumeSpec(operation.volume);
   if (!spec) co_return std::unexpected(spec.error());
+  const Status supported = co_await RequireFormatForLabels(cluster, operation.volume.settings);
+  if (!supported) co_return std::unexpected(supported.error());
   std::vector<VolumeSpec> specs(operation.count, *spec);
   for (size_t index = 0; index < specs.size(); ++index) {
     specs[index].name += fmt::format("-{}", index);
   }
-  AuditBatch audit(cluster.metadata,
-                   {fmt::format("create volumes {} to {} of {} bytes", specs.front().name,
-                                specs.back().name, spec->size_bytes)});
+  AuditBatch audit(cluster, {fmt::format("create volumes {} to {} of {} bytes", specs.front().name,
+                                         specs.back().name, spec->size_bytes)});
   co_await audit.RecordStart();
-  std::vector<Result<VolumeLayout>> layouts = co_await CreateVolumes(cluster, std::move(specs));
+  std::vector<Result<VolumeLayout>> layouts = co_await CreateVolumes(cluster, specs);
+  const IndexedTask accept_existing = [&](size_t index) {
+    return AcceptExistingVolume(cluster, operation.volume, specs[index].name, layouts[index]);
+  };
+  co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentVolumeCount,
+                           accept_existing);
   const auto failure = std::ranges::find_if_not(layouts, &Result<VolumeLayout>::has_value);
   const Status status = failure == layouts.end() ? Status() : std::unexpected(failure->error());
   co_await audit.RecordResult(status);
@@ -102,7 +161,7 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   const std::string action =
       fmt::format("resize volume {} to {} bytes", spec.name, spec.size_bytes);
   co_return co_await RunAudited(
-      cluster.metadata, action,
+      cluster, action,
       ResizeVolumeWithMoves(cluster, spec.name, spec.size_bytes, operation.on_move));
 }
 
@@ -111,7 +170,7 @@ Task<Result<Member>> ExecuteOperation(ClusterAccess cluster, MoveReplicaOperatio
   if (!valid) co_return std::unexpected(valid.error());
   const std::string action =
       fmt::format("move the replica of volume {} on {}", operation.name, operation.options.source);
-  co_return co_await RunAudited(cluster.metadata, action,
+  co_return co_await RunAudited(cluster, action,
                                 MoveReplica(cluster, operation.name, operation.options));
 }
 
@@ -119,13 +178,27 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             ChangeSettingsOperation operation) {
   Status valid = ValidateName("volume", operation.name);
   if (valid) valid = operation.settings.Validate();
+  if (valid) valid = co_await RequireFormatForLabels(cluster, operation.settings);
   if (!valid) co_return std::unexpected(valid.error());
   const std::string action = "change the settings of volume " + operation.name;
-  co_return co_await RunAudited(cluster.metadata, action, ChangeSettings(cluster, operation));
+  co_return co_await RunAudited(cluster, action, ChangeSettings(cluster, operation));
+}
+
+Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
+                                            RenameVolumeOperation operation) {
+  Status valid = ValidateName("volume", operation.name);
+  if (valid) valid = ValidateName("volume", operation.new_name);
+  if (!valid) co_return std::unexpected(valid.error());
+  const std::string action =
+      fmt::format("rename volume {} to {}", operation.name, operation.new_name);
+  co_return co_await RunAudited(
+      cluster, action,
+      RenameVolume(cluster, operation.name, operation.new_name, operation.volume_id));
 }
 
 Task<Result<std::vector<VolumeLayout>>> FindLayouts(ClusterAccess cluster,
-                                                    std::vector<std::string> names) {
+                                                    std::vector<std::string> names,
+                                                    bool allows_missing) {
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   Catalog catalog(cluster.metadata);
@@ -137,9 +210,16 @@ Task<Result<std::vector<VolumeLayout>>> FindLayouts(ClusterAccess cluster,
                            read_record);
   std::vector<VolumeLayout> layouts;
   for (Result<VolumeRecord>& record : records) {
-    if (!record) co_return std::unexpected(record.error());
-    layouts.push_back(std::move(record->layout));
+    if (record) {
+      layouts.push_back(std::move(record->layout));
+    } else if (!allows_missing || record.error().code != ErrorCode::kNotFound) {
+      co_return std::unexpected(record.error());
+    }
   }
+  if (layouts.size() == names.size()) co_return layouts;
+  const Status is_confirmed =
+      co_await RequireConfirmedCatalog(cluster.metadata, "tell whether a volume exists");
+  if (!is_confirmed) co_return std::unexpected(is_confirmed.error());
   co_return layouts;
 }
 
@@ -151,7 +231,7 @@ Task<std::vector<Status>> ExecuteOperation(ClusterAccess cluster,
     actions.push_back(fmt::format("delete volume {} (id {:016x}){}", layout.name, layout.volume_id,
                                   operation.is_forced ? " by force" : ""));
   }
-  AuditBatch audit(cluster.metadata, std::move(actions));
+  AuditBatch audit(cluster, std::move(actions));
   co_await audit.RecordStart();
   std::vector<Status> results(operation.layouts.size());
   const IndexedTask delete_volume = [&](size_t index) {
@@ -160,7 +240,8 @@ Task<std::vector<Status>> ExecuteOperation(ClusterAccess cluster,
                                 .ignores_unreachable = operation.ignores_unreachable,
                                 .is_forced = operation.is_forced,
                                 .detach_timeout = kDeletionDetachTimeout};
-    return AssignResult(DeleteVolume(cluster, layout.name, options), results[index]);
+    const auto remove = operation.allows_missing ? DeleteUnlessDeleted : DeleteVolume;
+    return AssignResult(remove(cluster, layout.name, options), results[index]);
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), results.size(), kMaxConcurrentVolumeCount,
                            delete_volume);
@@ -171,7 +252,7 @@ Task<std::vector<Status>> ExecuteOperation(ClusterAccess cluster,
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             const ForceRecoveryOperation& operation) {
   const RecoveryPlan& plan = operation.plan;
-  return RunAudited(cluster.metadata,
+  return RunAudited(cluster,
                     fmt::format("force-recover volume {} from its replica at {}",
                                 plan.record.layout.name, plan.survivor.store.address),
                     ForceRecovery(cluster, plan, operation.options));
@@ -180,8 +261,7 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
 Task<Status> ExecuteOperation(ClusterAccess cluster, DiscardKeptReplicasOperation operation) {
   const std::string action = fmt::format("discard {} kept replicas of volume {}",
                                          operation.replicas.size(), operation.name);
-  return RunAudited(cluster.metadata, action,
-                    DiscardKeptReplicas(cluster, std::move(operation.replicas)));
+  return RunAudited(cluster, action, DiscardKeptReplicas(cluster, std::move(operation.replicas)));
 }
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, AcceptDoubtfulCopiesOperation operation) {
@@ -192,7 +272,7 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, AcceptDoubtfulCopiesOperati
   }
   const std::string action = fmt::format("accept {} doubtful blocks of volume {} from {}",
                                          copies.size(), operation.name, copies.front().node_name);
-  co_return co_await RunAudited(cluster.metadata, action, AcceptDoubtfulCopies(cluster, copies));
+  co_return co_await RunAudited(cluster, action, AcceptDoubtfulCopies(cluster, copies));
 }
 
 }  // namespace walbd

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "admin/replica_move.h"
 #include "admin/settings_change.h"
 #include "controller/admin.h"
+#include "controller/creation_queue.h"
 
 namespace walbd {
 
@@ -20,6 +22,9 @@ struct CreateVolumeOperation {
   uint64_t size_bytes = 0;
   SettingsChange settings;
   bool is_importing = false;  // No gateway exports it until that setting is cleared.
+  // Succeeds if the volume exists with this size and with the settings that `settings` names.
+  bool allows_existing = false;
+  CreationQueue* queue = nullptr;  // Optional.
 };
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster, CreateVolumeOperation operation);
 
@@ -55,15 +60,26 @@ struct ChangeSettingsOperation {
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             ChangeSettingsOperation operation);
 
-// Returns the layouts in the order of their names, without repeats. Fails if one does not exist.
+// controller/volume_rename.h has the contract.
+struct RenameVolumeOperation {
+  std::string name;
+  std::string new_name;
+  std::optional<uint64_t> volume_id;
+};
+Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster, RenameVolumeOperation operation);
+
+// Returns the layouts in the order of their names, without repeats. Fails if one does not exist,
+// unless `allows_missing` is set and the catalog is confirmed.
 Task<Result<std::vector<VolumeLayout>>> FindLayouts(ClusterAccess cluster,
-                                                    std::vector<std::string> names);
+                                                    std::vector<std::string> names,
+                                                    bool allows_missing);
 
 // The result has one element for each layout. A volume that has taken a name since is not deleted.
 struct DeleteVolumesOperation {
   std::vector<VolumeLayout> layouts;  // From FindLayouts.
   bool ignores_unreachable = false;
   bool is_forced = false;
+  bool allows_missing = false;  // Succeeds for a volume that has been deleted since.
 };
 Task<std::vector<Status>> ExecuteOperation(ClusterAccess cluster, DeleteVolumesOperation operation);
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "admin/audit_batch.h"
 #include "admin/operations.h"
 #include "base/result.h"
 #include "base/task.h"
@@ -39,6 +40,11 @@ class ClusterClient {
   // Makes a change of admin/operations.h.
   auto Execute(const auto& operation) {
     return loop_->RunTask(ExecuteOperation(GetAccess(), operation));
+  }
+  // The same for a step that only the command line takes, such as "complete the import of ...".
+  template <typename T>
+  Result<T> RunAudited(std::string action, Task<Result<T>> change) {
+    return loop_->RunTask(walbd::RunAudited(GetAccess(), std::move(action), std::move(change)));
   }
   // Runs a function that takes a ClusterAccess, such as a query of controller/admin.h.
   template <typename Operation, typename... Arguments>

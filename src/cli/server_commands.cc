@@ -212,8 +212,7 @@ struct RemovalArguments {
 };
 
 Status RemoveController(ClusterClient& client, const RemovalArguments& arguments) {
-  Status removed = client.GetLoop().RunTask(
-      RemoveProcessRecord(client.GetAccess().metadata, Role::kController, arguments.name));
+  Status removed = client.Execute(RemoveControllerOperation{arguments.name});
   if (!removed) return removed;
   PrintResult({{"name", arguments.name}}, fmt::format("Removed: {}\n", arguments.name));
   return {};

@@ -16,6 +16,7 @@ struct SnapshotArguments {
   std::string volume_name;
   std::string name;
   bool is_confirmed = false;
+  bool is_idempotent = false;
 };
 
 Json FormatSnapshotJson(const std::string& volume_name, const SnapshotRecord& snapshot) {
@@ -27,8 +28,8 @@ Json FormatSnapshotJson(const std::string& volume_name, const SnapshotRecord& sn
 }
 
 Status RunCreateSnapshot(ClusterClient& client, const SnapshotArguments& arguments) {
-  const Result<SnapshotRecord> snapshot =
-      client.Execute(CreateSnapshotOperation{arguments.volume_name, arguments.name});
+  const Result<SnapshotRecord> snapshot = client.Execute(
+      CreateSnapshotOperation{arguments.volume_name, arguments.name, arguments.is_idempotent});
   if (!snapshot) return std::unexpected(snapshot.error());
   if (IsJsonOutput()) {
     PrintJson(FormatSnapshotJson(arguments.volume_name, *snapshot));
@@ -43,7 +44,8 @@ Status RunDeleteSnapshot(ClusterClient& client, const SnapshotArguments& argumen
       fmt::format("snapshot {} of volume {}", arguments.name, arguments.volume_name);
   Status status = Confirm(arguments.is_confirmed, "delete " + subject);
   if (status)
-    status = client.Execute(DeleteSnapshotOperation{arguments.volume_name, arguments.name});
+    status = client.Execute(
+        DeleteSnapshotOperation{arguments.volume_name, arguments.name, arguments.is_idempotent});
   if (!status) return status;
   if (IsJsonOutput()) {
     PrintJson({{"volume", arguments.volume_name}, {"name", arguments.name}});
@@ -96,6 +98,8 @@ void AddSnapshotCommands(CommandLine& command_line) {
     if (command != &list)
       AddNameOption(*command, "NAME", arguments->name, "snapshot", "Snapshot name")->required();
   }
+  create.add_flag("--if-not-exists", arguments->is_idempotent, "Succeed if the snapshot exists");
+  remove.add_flag("--if-exists", arguments->is_idempotent, "Succeed if it does not exist");
   remove.add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
 }
 

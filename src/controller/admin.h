@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "controller/cluster_status.h"
+#include "io/peer_identity.h"
 #include "metadata/key_value_store.h"
 #include "protocol/layout_signature.h"
 #include "protocol/store_client.h"
@@ -25,6 +26,8 @@ struct ClusterAccess {
   KeyValueStore& metadata;
   StoreClient& stores;
   const LayoutKey& layout_key;
+  // Who asks this process for the operation, for the audit log. Null if the process itself does.
+  const PeerIdentity* requester = nullptr;
 };
 
 // Catalog::UpdateVolume with a signed layout. Every volume record is written this way, and only the

@@ -189,7 +189,7 @@ class CatalogConfirmer {
         FindNewerLayouts(active_records, unavailable_records, topology_, survey_);
     for (const NewerLayout& newer : layouts) {
       Result<VolumeRecord> record =
-          co_await FetchNewerRecord(cluster_.stores, *newer.record, newer.source);
+          co_await FetchNewerRecord(cluster_, *newer.record, newer.source);
       if (record) record = co_await CommitVolumeRecord(cluster_, *record);
       if (!record) co_return std::unexpected(record.error());
       cluster_.stores.GetLoop().CountEvent("controller.layout_adopted");

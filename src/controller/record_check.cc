@@ -38,7 +38,7 @@ Task<Status> RewriteRecord(ClusterAccess cluster, VolumeRecord record, NewestRep
   Result<VolumeRecord> rewritten = record;
   if (source.status->generation > record.layout.generation) {
     const Member member{source.status->replica_id, source.store};
-    rewritten = co_await FetchNewerRecord(cluster.stores, record, member);
+    rewritten = co_await FetchNewerRecord(cluster, record, member);
   }
   if (!rewritten) {
     co_return MakeError(ErrorCode::kUnavailable,
@@ -62,17 +62,26 @@ bool IsAheadOfRecord(const ReplicaStatus& replica, const VolumeRecord& record) {
          (record.state == VolumeState::kCreating && replica.promised_epoch > 0);
 }
 
-Task<Result<VolumeRecord>> FetchNewerRecord(StoreClient& client, VolumeRecord record,
+Task<Result<VolumeRecord>> FetchNewerRecord(ClusterAccess cluster, VolumeRecord record,
                                             Member source) {
-  Result<VolumeLayout> layout = co_await FetchLayout(client, source, record.layout.volume_id);
+  Result<VolumeLayout> layout =
+      co_await FetchLayout(cluster.stores, source, record.layout.volume_id);
   if (!layout) co_return std::unexpected(layout.error());
   if (layout->generation <= record.layout.generation) {
     co_return MakeError(ErrorCode::kCorruption,
                         "the store at {} returned no newer layout of volume {}",
                         source.store.address, record.layout.name);
   }
-  if (std::exchange(layout->name, record.layout.name) != record.layout.name) {
-    layout->AdvanceMembership();
+  if (layout->name != record.layout.name) {
+    Catalog catalog(cluster.metadata);
+    const Result<VolumeRecord> holder = co_await catalog.GetVolume(layout->name);
+    if (!holder && holder.error().code != ErrorCode::kNotFound) co_return holder;
+    if (holder || layout->rename_generation <= record.layout.rename_generation) {
+      layout->name = record.layout.name;
+      layout->AdvanceMembership();
+    } else {
+      record.previous_name = record.layout.name;
+    }
   }
   record.layout = std::move(*layout);
   record.move.reset();

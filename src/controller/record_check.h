@@ -14,8 +14,9 @@ namespace walbd {
 bool IsAheadOfRecord(const ReplicaStatus& replica, const VolumeRecord& record);
 
 // Returns `record` with the later layout of the replica `source`. If `catalog rebuild` has renamed
-// that layout, the result is its successor with the record's name.
-Task<Result<VolumeRecord>> FetchNewerRecord(StoreClient& client, VolumeRecord record,
+// that layout, or its name is taken, the result is its successor with the record's name. If etcd
+// has lost a `volume rename`, committing the result repeats it.
+Task<Result<VolumeRecord>> FetchNewerRecord(ClusterAccess cluster, VolumeRecord record,
                                             Member source);
 
 // Names the silent nodes, if they could hold a quorum of a layout that etcd has lost. Otherwise

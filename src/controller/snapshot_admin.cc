@@ -188,6 +188,29 @@ Task<Status> CommitMarker(ClusterAccess cluster, std::string volume_name, Snapsh
                       volume_name);
 }
 
+// `status` is the outcome of the marker. The snapshot is deleted if that is an error.
+Task<Result<SnapshotRecord>> EndRequest(ClusterAccess cluster, std::string volume_name,
+                                        SnapshotRecord snapshot, Status status) {
+  const RecordEditor end_request = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) {
+    SnapshotSettings& settings = record.layout.settings.snapshots;
+    if (status && !settings.HasId(snapshot.id))
+      status = MakeError(ErrorCode::kConflict, "snapshot {} was deleted during its creation",
+                         snapshot.name);
+    if (!status) RemoveSnapshot(record, snapshot.id);
+    if (settings.requested_id == snapshot.id) settings.requested_id = 0;
+    // The volume may have grown before the marker.
+    for (SnapshotRecord& recorded : record.snapshots) {
+      if (recorded.id == snapshot.id)
+        recorded.size_bytes = snapshot.size_bytes = record.layout.size_bytes;
+    }
+    return Status();
+  };
+  const Result<VolumeLayout> ended = co_await UpdateRecord(cluster, volume_name, end_request);
+  if (!status) co_return std::unexpected(status.error());
+  if (!ended) co_return std::unexpected(ended.error());
+  co_return snapshot;
+}
+
 }  // namespace
 
 std::vector<SnapshotRecord> ListSnapshotRecords(const VolumeRecord& record) {
@@ -224,24 +247,31 @@ Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string v
       .unix_time_s = static_cast<uint64_t>(cluster.stores.GetLoop().GetUnixTime() / 1s)};
   status = co_await CommitMarker(cluster, volume_name, snapshot, *unknown_ids);
   if (snapshot.size_bytes == 0) co_return std::unexpected(status.error());  // Nothing is recorded.
-  const RecordEditor end_request = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) {
-    SnapshotSettings& settings = record.layout.settings.snapshots;
-    if (status && !settings.HasId(snapshot.id))
-      status = MakeError(ErrorCode::kConflict, "snapshot {} was deleted during its creation",
-                         snapshot.name);
-    if (!status) RemoveSnapshot(record, snapshot.id);
-    if (settings.requested_id == snapshot.id) settings.requested_id = 0;
-    // The volume may have grown before the marker.
-    for (SnapshotRecord& recorded : record.snapshots) {
-      if (recorded.id == snapshot.id)
-        recorded.size_bytes = snapshot.size_bytes = record.layout.size_bytes;
-    }
-    return Status();
-  };
-  const Result<VolumeLayout> ended = co_await UpdateRecord(cluster, volume_name, end_request);
-  if (!status) co_return std::unexpected(status.error());
-  if (!ended) co_return std::unexpected(ended.error());
-  co_return snapshot;
+  co_return co_await EndRequest(cluster, volume_name, snapshot, status);
+}
+
+Task<Result<SnapshotRecord>> FinishSnapshot(ClusterAccess cluster, std::string volume_name,
+                                            std::string snapshot_name) {
+  Catalog catalog(cluster.metadata);
+  const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name);
+  if (!record) co_return std::unexpected(record.error());
+  Result<SnapshotRecord> snapshot = FindSnapshotRecord(*record, snapshot_name);
+  if (!snapshot) co_return snapshot;
+  const SnapshotSettings& settings = record->layout.settings.snapshots;
+  // The replicas may lack the layout with the request.
+  const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, volume_name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const Result<bool> has_marker =
+      co_await WaitForMarker(cluster, volume_name, snapshot->id, settings.request_generation);
+  if (!has_marker) co_return std::unexpected(has_marker.error());
+  if (!*has_marker) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "no replica of volume {} that answers has snapshot {}; repeat the request, "
+                        "or delete the snapshot if all answer",
+                        volume_name, snapshot_name);
+  }
+  if (settings.requested_id != snapshot->id) co_return snapshot;
+  co_return co_await EndRequest(cluster, volume_name, *snapshot, Status());
 }
 
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,

@@ -25,6 +25,11 @@ struct SnapshotStatus {
 Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
                                             std::string snapshot_name);
 
+// Returns an existing snapshot once its marker is committed, also if its creation was interrupted.
+// Fails with kNotFound for an unknown name, and with kConflict if no replica that answers has it.
+Task<Result<SnapshotRecord>> FinishSnapshot(ClusterAccess cluster, std::string volume_name,
+                                            std::string snapshot_name);
+
 // Returns when a quorum has the layout without the snapshot. The space returns in the background.
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
                             std::string snapshot_name);

@@ -280,7 +280,8 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   std::optional<LeaseId> lock_lease_id;
-  if (specs.size() == 1 && IsNearlyFull(*topology, placer, specs.front())) {
+  if (!specs.empty() &&
+      IsNearlyFull(*topology, placer, std::ranges::max(specs, {}, &VolumeSpec::size_bytes))) {
     lock_lease_id = co_await AcquireCreationLock(cluster.metadata);
     placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   }

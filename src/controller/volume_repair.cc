@@ -310,11 +310,10 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
 // Usually the cache is merely behind, and the compare-and-swap fails.
 Task<Status> VolumeRepair::AdoptLayout(Member source) {
   source = context_.cache.GetTopology().ResolveAddress(source);
-  const Result<VolumeRecord> newer =
-      co_await FetchNewerRecord(context_.cluster.stores, record_, source);
+  Result<VolumeRecord> newer = co_await FetchNewerRecord(context_.cluster, record_, source);
+  if (newer) newer = co_await CommitVolumeRecord(context_.cluster, *newer);
   if (!newer) co_return std::unexpected(newer.error());
-  const Status adopted = co_await CommitLayout(newer->layout, std::nullopt);
-  if (!adopted) co_return adopted;
+  record_ = std::move(*newer);
   loop_.CountEvent("controller.layout_adopted");
   spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
                record_.layout.name, record_.layout.generation);

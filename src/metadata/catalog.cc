@@ -18,8 +18,8 @@ constexpr int kMaxCommitAttempts = 3;
 constexpr const char* kAcceptedValue = "accepted";
 
 template <typename Record>
-Task<Result<std::vector<Record>>> ListRecords(KeyValueStore& store, std::string prefix) {
-  const Result<RangePage> page = co_await store.ReadPrefix(std::move(prefix));
+Task<Result<std::vector<Record>>> ReadRecords(Task<Result<RangePage>> read_page) {
+  const Result<RangePage> page = co_await std::move(read_page);
   if (!page) co_return std::unexpected(page.error());
   std::vector<Record> records;
   records.reserve(page->entries.size());
@@ -40,7 +40,8 @@ template <typename Record>
 Task<Result<std::vector<Registered<Record>>>> ListRegistered(KeyValueStore& store,
                                                              std::string record_prefix,
                                                              std::string live_prefix) {
-  Result<std::vector<Record>> records = co_await ListRecords<Record>(store, record_prefix);
+  Result<std::vector<Record>> records =
+      co_await ReadRecords<Record>(store.ReadPrefix(record_prefix));
   if (!records) co_return std::unexpected(records.error());
   const Result<RangePage> live_keys = co_await store.ReadPrefix(live_prefix);
   if (!live_keys) co_return std::unexpected(live_keys.error());
@@ -210,9 +211,13 @@ Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {
 }
 
 Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
+  const RangeRequest empty_range{keys::kVolumePrefix, keys::GetVolumeShardPrefix(0)};
+  const Result<RangePage> current = co_await store_.ReadRange(empty_range);
+  if (!current) co_return std::unexpected(current.error());
   std::vector<Result<std::vector<VolumeRecord>>> shards(keys::kVolumeShardCount);
   const IndexedTask read_shard = [&](size_t index) {
-    return AssignResult(ListRecords<VolumeRecord>(store_, keys::GetVolumeShardPrefix(index)),
+    return AssignResult(ReadRecords<VolumeRecord>(store_.ReadPrefix(
+                            keys::GetVolumeShardPrefix(index), current->revision)),
                         shards[index]);
   };
   co_await RunConcurrently(store_.GetLoop(), shards.size(), shards.size(), read_shard);
@@ -225,6 +230,14 @@ Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
     return record.layout.name;
   });
   co_return records;
+}
+
+Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumesAfter(std::string after_name,
+                                                                  uint32_t max_count) {
+  std::string begin_key =
+      after_name.empty() ? keys::kVolumePrefix : keys::GetVolumeKey(after_name) + '\0';
+  return ReadRecords<VolumeRecord>(
+      store_.ReadRange({std::move(begin_key), GetPrefixEnd(keys::kVolumePrefix), max_count}));
 }
 
 Task<Result<std::vector<Registered<NodeRecord>>>> Catalog::ListNodes() {
@@ -241,6 +254,11 @@ Task<Result<std::vector<Registered<GatewayRecord>>>> Catalog::ListGateways() {
   return ListRegistered<GatewayRecord>(store_, keys::kGatewayPrefix, keys::kLiveGatewayPrefix);
 }
 
+Task<Result<std::vector<Registered<ProcessRecord>>>> Catalog::ListControllers() {
+  return ListRegistered<ProcessRecord>(store_, keys::kControllerPrefix,
+                                       keys::kLiveControllerPrefix);
+}
+
 Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
   const Result<KeyValue> entry = co_await ReadLeaderEntry(store_);
   if (!entry) co_return std::unexpected(entry.error());
@@ -252,8 +270,13 @@ Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
   WALBD_CHECK(record.layout.Validate().has_value());
   const std::string key = keys::GetVolumeKey(record.layout.name);
   Transaction transaction;
-  transaction.comparisons.push_back({key, record.revision});
+  const std::string previous_name = std::exchange(record.previous_name, "");
+  transaction.comparisons.push_back({key, previous_name.empty() ? record.revision : 0});
   transaction.mutations.push_back({key, EncodeRecord(record)});
+  if (!previous_name.empty()) {
+    transaction.comparisons.push_back({keys::GetVolumeKey(previous_name), record.revision});
+    transaction.mutations.push_back({keys::GetVolumeKey(previous_name), std::nullopt});
+  }
   const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
   if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
   record.revision = *revision;

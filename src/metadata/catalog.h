@@ -64,10 +64,16 @@ class Catalog {
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
   // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
   Task<Result<VolumeRecord>> GetVolume(std::string name);
-  // Lists are in ascending order of name. Volumes are listed in every state.
+  // Lists are in ascending order of name. Volumes are listed in every state, and at one revision,
+  // so that one which is being renamed appears exactly once.
   Task<Result<std::vector<VolumeRecord>>> ListVolumes();
+  // Returns up to `max_count` records in the order of their keys, which is not that of their names.
+  // They follow the key of `after_name`, unless that is empty.
+  Task<Result<std::vector<VolumeRecord>>> ListVolumesAfter(std::string after_name,
+                                                           uint32_t max_count);
   Task<Result<std::vector<Registered<NodeRecord>>>> ListNodes();
   Task<Result<std::vector<Registered<GatewayRecord>>>> ListGateways();
+  Task<Result<std::vector<Registered<ProcessRecord>>>> ListControllers();
   // Returns the name of the elected controller, or nothing if there is none.
   Task<Result<std::optional<std::string>>> GetLeaderName();
 
@@ -75,7 +81,8 @@ class Catalog {
   // reply they read the key to learn whether the change was applied. If another change has
   // replaced it by then, the result is kConflict too.
 
-  // Returns `record` with its new revision. Revision 0 creates it.
+  // Returns `record` with its new revision. Revision 0 creates it. A rename also fails if the
+  // new name is taken.
   Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);
   // Deletes the record and gives its volume id a tombstone. Its `max_generation` is the record's
   // generation plus `later_generation_count`. With `last_seq`, the deletion is pending.

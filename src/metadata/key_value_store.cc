@@ -33,12 +33,12 @@ Task<Result<std::vector<std::string>>> KeyValueStore::ListAlarms() {
   co_return std::vector<std::string>();
 }
 
-Task<Result<RangePage>> KeyValueStore::ReadPrefix(std::string prefix) {
-  RangeRequest request{prefix, GetPrefixEnd(prefix), kPageEntryCount};
+Task<Result<RangePage>> KeyValueStore::ReadPrefix(std::string prefix, Revision revision) {
+  RangeRequest request{prefix, GetPrefixEnd(prefix), kPageEntryCount, revision};
   Result<RangePage> result = co_await ReadRange(request);
   while (result && result->has_more && !result->entries.empty()) {
     request.begin_key = result->entries.back().key + '\0';
-    request.revision = result->revision;
+    if (request.revision == 0) request.revision = result->revision;
     Result<RangePage> page = co_await ReadRange(request);
     if (!page) co_return page;
     std::ranges::move(page->entries, std::back_inserter(result->entries));

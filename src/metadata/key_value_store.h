@@ -102,9 +102,9 @@ class KeyValueStore {
   virtual Task<Result<KeyValue>> Get(std::string key);
   // Returns what Get would for each of at most kMaxTransactionSize keys, in their order.
   virtual Task<Result<std::vector<KeyValue>>> ReadKeys(std::vector<std::string> keys);
-  // Reads every key that starts with `prefix`, page by page. All pages are of the returned
-  // revision.
-  Task<Result<RangePage>> ReadPrefix(std::string prefix);
+  // Reads every key that starts with `prefix`, page by page. All pages are of `revision`, or
+  // without it of the returned one.
+  Task<Result<RangePage>> ReadPrefix(std::string prefix, Revision revision = 0);
 };
 
 // Returns whether a later attempt may succeed.

@@ -33,11 +33,17 @@ void ParseFields(JsonView json, ClusterRecord& record) {
   record.format_version = ParseUnsigned(GetField(json, "version"));
 }
 
-Json FormatFields(const ProcessRecord& record) { return {{"name", record.name}}; }
+Json FormatFields(const ProcessRecord& record) {
+  Json json = {{"name", record.name}};
+  if (!record.api_address.empty()) json["api_address"] = record.api_address;
+  return json;
+}
 
 void ParseFields(JsonView json, ProcessRecord& record) {
   record.name = ParseString(GetField(json, "name"));
   record.record_version = ParseUnsigned(GetField(json, "version"));
+  if (const auto address = FindField(json, "api_address"))
+    record.api_address = ParseString(*address);
   if (const auto release = FindField(json, "release")) {
     record.release = ParseString(*release);
     RequireValid(ValidateName("release", record.release));

@@ -32,6 +32,8 @@ uint32_t GetRecordVersion(const NodeRecord& record) {
 
 uint32_t GetRecordVersion(const VolumeRecord& record) {
   if (record.layout.recovery_generation != 0) return kFeatureFormatVersion;
+  if (record.layout.rename_generation != 0 || !record.layout.settings.labels.empty())
+    return kFeatureFormatVersion;
   return HasExtensions(record.layout) ? kExtensibleFormatVersion : kFirstFormatVersion;
 }
 

@@ -37,6 +37,7 @@ struct ProcessRecord {
   std::string release = "0.1";
   uint32_t max_format_version = kFirstFormatVersion;
   uint32_t record_version = kFirstFormatVersion;  // The record's own "version".
+  std::string api_address;  // "HOST:PORT" of a controller that serves the REST API.
 };
 
 // What an operator has declared about a node, or about one of its stores.
@@ -160,6 +161,9 @@ struct VolumeRecord {
   // The replicas that forced recoveries have listed. See controller/kept_replicas.h.
   std::vector<uint64_t> discarded_replica_ids;
   std::vector<SnapshotRecord> snapshots;  // See ListSnapshotRecords in controller/snapshot_admin.h.
+  // If not empty, `revision` is of this name's key, which Catalog::UpdateVolume replaces with that
+  // of `layout.name`. It is not encoded.
+  std::string previous_name;
 
   bool operator==(const VolumeRecord&) const = default;
 };

@@ -125,6 +125,7 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (const std::optional<Rollback>& rollback = settings.rollback)
     json["rollback"] = Json::array({FormatId(rollback->id), FormatId(rollback->snapshot_id)});
   if (!settings.device_class.empty()) json["class"] = settings.device_class;
+  for (const Label& label : settings.labels) json["labels"][label.key] = label.value;
   return json;
 }
 
@@ -153,6 +154,12 @@ VolumeSettings ParseSettings(JsonView json) {
   if (const auto rollback = FindField(json, "rollback"))
     settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1))};
   if (const auto name = FindField(json, "class")) settings.device_class = ParseString(*name);
+  if (const auto labels = FindField(json, "labels")) {
+    const simdjson::dom::object object = labels->get_object();
+    for (const auto [key, value] : object) {
+      SetLabel(settings.labels, std::string(key), std::string(ParseString(value)));
+    }
+  }
   return settings;
 }
 
@@ -173,6 +180,7 @@ Json FormatFields(const VolumeRecord& record) {
   }
   if (layout.inherited_generation != 0) json["inherited_generation"] = layout.inherited_generation;
   if (layout.recovery_generation != 0) json["recovery_generation"] = layout.recovery_generation;
+  if (layout.rename_generation != 0) json["rename_generation"] = layout.rename_generation;
   for (const uint64_t replica_id : record.discarded_replica_ids) {
     json["discarded_replicas"].push_back(FormatId(replica_id));
   }
@@ -200,6 +208,9 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   }
   if (const auto recovery = FindField(json, "recovery_generation")) {
     layout.recovery_generation = ParseUnsigned(*recovery);
+  }
+  if (const auto rename = FindField(json, "rename_generation")) {
+    layout.rename_generation = ParseUnsigned(*rename);
   }
   if (const auto discarded = FindField(json, "discarded_replicas")) {
     for (const JsonView id : ParseArray(*discarded)) {

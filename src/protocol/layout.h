@@ -39,6 +39,7 @@ struct VolumeLayout {
   uint64_t inherited_generation = 0;
   // The generation of the last forced recovery, or 0 if none has run since format version 4.
   uint64_t recovery_generation = 0;
+  uint64_t rename_generation = 0;  // Of the last `volume rename`, or 0. Format version 4.
 
   // The generation in which the membership last changed.
   uint64_t GetMembershipGeneration() const {
@@ -126,6 +127,7 @@ struct VolumeLayout {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.inherited_generation);
     visit(140, self.recovery_generation);
+    visit(252, self.rename_generation);
   }
 };
 

@@ -12,6 +12,7 @@
 
 #include "protocol/clone_settings.h"
 #include "protocol/snapshot_settings.h"
+#include "protocol/volume_labels.h"
 
 namespace walbd {
 
@@ -70,6 +71,7 @@ struct VolumeSettings {
   std::optional<Rollback> rollback;
   // If it is not empty, replicas are placed only on stores of this class. Format version 4.
   std::string device_class;
+  Labels labels;  // Format version 4.
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }
   // Whether the settlement of `unsettled_detach` may end a grant of `gateway_name`.
@@ -102,6 +104,7 @@ struct VolumeSettings {
     visit(80, self.snapshots);
     visit(248, self.clone);
     visit(249, self.rollback);
+    visit(252, self.labels);
     visit(254, self.device_class);
   }
 };

@@ -3,10 +3,13 @@
 import json
 import re
 import shlex
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.processes import run_command
+from harness.cluster import BLOCK_SIZE
+from harness.processes import run_command, start_child
+from harness.volume import connect
 
 
 def run_json(cluster, *arguments):
@@ -68,3 +71,46 @@ def test_stdout_has_only_the_json_result(cluster, directory):
         "config": str(cluster.get_config_path())}
     result = cluster.run_dev("start", "node0", "--json")
     assert json.loads(result.stdout) == {} and "already running" in result.stderr
+
+
+def test_creations_and_deletions_can_be_repeated(cluster):
+    creation = ("volume", "create", "vm1", "--size=8M", "--if-not-exists")
+    assert run_json(cluster, *creation) == run_json(cluster, *creation)
+    assert get_failure(cluster, *creation, "--iops=5") == (5, "already_exists")
+    creation = ("snapshot", "create", "vm1", "first", "--if-not-exists")
+    assert run_json(cluster, *creation) == run_json(cluster, *creation)
+    for _ in range(2):
+        cluster.run("snapshot", "delete", "vm1", "first", "--yes", "--if-exists")
+    deletion = ("volume", "delete", "vm1", "--yes", "--if-exists")
+    assert [len(run_json(cluster, *deletion)) for _ in range(2)] == [1, 0]
+
+
+def test_interrupted_snapshot_is_finished_by_a_repetition(cluster, volume, executable, directory):
+    def list_snapshots():
+        return run_json(cluster, "snapshot", "list", volume.name)
+
+    creation = ("snapshot", "create", volume.name, "first", "--if-not-exists")
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+        cluster.pause("gateway0")  # It cannot append the marker.
+        command = start_child([executable, "--config", cluster.get_config_path(), *creation])
+        interrupted, = cluster.wait_until(list_snapshots, "the snapshot is recorded", 0.01)
+        command.kill()
+        command.wait()
+        cluster.resume("gateway0")
+        assert run_json(cluster, *creation)["id"] == interrupted["id"]
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    assert [snapshot["creating"] for snapshot in list_snapshots()] == [False]
+    cluster.run("volume", "export", volume.name, directory / "image", "--snapshot=first")
+    assert (directory / "image").read_bytes()[:BLOCK_SIZE] == b"a" * BLOCK_SIZE
+
+
+@pytest.mark.cluster_options(nodes=6, store_size="1G")
+def test_nine_simultaneous_creations_succeed_where_ten_fit(cluster):
+    def create(index):
+        return cluster.run("volume", "create", f"vm{index}", "--size=160M", check=False)
+
+    with ThreadPoolExecutor(9) as executor:
+        assert [result.stderr for result in executor.map(create, range(9))] == [""] * 9
+    create(9)
+    assert "the cluster is full" in create(10).stderr

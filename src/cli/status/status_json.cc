@@ -168,10 +168,13 @@ Json ToJson(const Problem& problem) {
 }
 
 Json ToJson(const VolumeLayout& layout) {
+  Json labels = Json::object();
+  for (const Label& label : layout.settings.labels) labels[label.key] = label.value;
   return {{"name", layout.name},
           {"id", FormatId(layout.volume_id)},
           {"size_bytes", layout.size_bytes},
           {"generation", layout.generation},
+          {"labels", std::move(labels)},
           {"settings", ToJson(layout.settings)}};
 }
 

@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "cli/cluster_command.h"
 #include "cli/top/frame.h"
+#include "cli/volume/label_options.h"
 #include "config/files.h"
 #include "controller/topology.h"
 #include "io/concurrency.h"
@@ -28,6 +30,7 @@ struct TopArguments {
   std::optional<uint32_t> row_count;
   VolumeOrder order = VolumeOrder::kRequests;
   bool is_batch = false;
+  LabelFilter label_filter;
 };
 
 Task<> SampleStore(StoreClient& client, StoreAddress address, GetActivityRequest request,
@@ -57,6 +60,34 @@ top::ClusterSample SampleStores(ClusterClient& client, const Topology& topology,
   return sample;
 }
 
+// Returns nothing for an empty `filter`.
+Result<std::optional<std::set<std::string>>> ListMatchingNames(ClusterClient& client,
+                                                               const LabelFilter& filter) {
+  if (filter.IsEmpty()) return std::nullopt;
+  Catalog catalog(client.GetAccess().metadata);
+  const Result<std::vector<VolumeRecord>> records = client.GetLoop().RunTask(catalog.ListVolumes());
+  if (!records) return std::unexpected(records.error());
+  std::set<std::string> names;
+  for (const VolumeRecord& record : *records) {
+    if (filter.Matches(record.layout.settings.labels)) names.insert(record.layout.name);
+  }
+  return names;
+}
+
+// The stores know no filter, so with `names` they report every active volume.
+top::ClusterSample SampleVolumes(ClusterClient& client, const Topology& topology,
+                                 const GetActivityRequest& request,
+                                 const std::optional<std::set<std::string>>& names) {
+  if (!names) return SampleStores(client, topology, request);
+  top::ClusterSample sample = SampleStores(client, topology, {request.order, UINT32_MAX});
+  for (auto& [store_id, store] : sample) {
+    if (!store.activity) continue;
+    std::erase_if(store.activity->volumes,
+                  [&](const ActiveVolume& volume) { return !names->contains(volume.name); });
+  }
+  return sample;
+}
+
 // Divides the terminal between the two tables.
 uint32_t GetTerminalRowCount() {
   constexpr uint32_t kOtherLineCount = 6;
@@ -74,6 +105,8 @@ Status RunTop(ClusterClient& client, const TopArguments& arguments) {
   UringLoop& loop = client.GetLoop();
   Result<Topology> topology = loop.RunTask(ReadTopology(client.GetAccess().metadata));
   if (!topology) return std::unexpected(topology.error());
+  auto names = ListMatchingNames(client, arguments.label_filter);
+  if (!names) return std::unexpected(names.error());
   TimePoint topology_time = loop.GetTime();
   TimePoint sample_time = loop.GetTime();
   top::ClusterSample earlier = SampleStores(client, *topology, {});
@@ -81,6 +114,8 @@ Status RunTop(ClusterClient& client, const TopArguments& arguments) {
     if (loop.GetTime() >= topology_time + kTopologyInterval) {
       Result<Topology> current = loop.RunTask(ReadTopology(client.GetAccess().metadata));
       if (current) topology = std::move(current);
+      auto current_names = ListMatchingNames(client, arguments.label_filter);
+      if (current_names) names = std::move(current_names);
       topology_time = loop.GetTime();
     }
     loop.RunTask(Sleep(loop, sample_time + interval - loop.GetTime()));
@@ -88,7 +123,7 @@ Status RunTop(ClusterClient& client, const TopArguments& arguments) {
     const GetActivityRequest request{
         arguments.order,
         arguments.row_count.value_or(redraws ? GetTerminalRowCount() : kDefaultRowCount)};
-    top::ClusterSample later = SampleStores(client, *topology, request);
+    top::ClusterSample later = SampleVolumes(client, *topology, request, *names);
     const top::Frame frame = top::MakeFrame(earlier, later, request);
     earlier = std::move(later);
     if (IsJsonOutput()) {
@@ -127,6 +162,7 @@ void AddTopCommand(CommandLine& command_line) {
       ->check(CLI::IsMember({"requests", "bytes", "latency"}))
       ->type_name("KEY");
   top.add_flag("-b,--batch", arguments->is_batch, "Append frames, as when stdout is no terminal");
+  AddLabelFilterOption(top, arguments->label_filter);
   SetClusterAction(command_line, top, arguments, RunTop);
 }
 

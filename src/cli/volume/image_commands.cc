@@ -47,9 +47,10 @@ Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
   if (!layout.settings.is_importing || volume_id.value_or(layout.volume_id) != layout.volume_id) {
     return {};
   }
-  return client.Run(
-      DeleteVolume, name,
-      DeleteOptions{.volume_id = layout.volume_id, .requires_incomplete_import = true});
+  return client.RunAudited(
+      "delete the incomplete import " + name,
+      DeleteVolume(client.GetAccess(), name,
+                   {.volume_id = layout.volume_id, .requires_incomplete_import = true}));
 }
 
 // Returns the bytes of data. On success, `layout` becomes that of the complete volume.
@@ -61,7 +62,9 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image, VolumeLay
     if (volume.record.layout.volume_id == layout.volume_id) return {};
     return MakeError(ErrorCode::kConflict, "volume {} was replaced during its import", layout.name);
   };
-  const Result<VolumeLayout> completed = client.Run(UpdateSettings, layout.name, mark_complete);
+  const Result<VolumeLayout> completed =
+      client.RunAudited("complete the import of volume " + layout.name,
+                        UpdateSettings(client.GetAccess(), layout.name, mark_complete));
   if (!completed) return std::unexpected(completed.error());
   layout = *completed;
   return data_bytes;

@@ -123,12 +123,12 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
     return command;
   };
 
-  CLI::App& set =
-      add_command(volume, "set", "Change a volume's rate limits or make it read-only", RunSet);
+  CLI::App& set = add_command(
+      volume, "set", "Change a volume's rate limits or labels, or make it read-only", RunSet);
   arguments->settings.AddTo(set);
   SetUsageCheck(set, [arguments] {
     if (arguments->settings != SettingsOptions()) return arguments->settings.Validate();
-    throw CLI::RequiredError("--iops, --bandwidth, a burst, --read-only or --writable");
+    throw CLI::RequiredError("--iops, --bandwidth, a burst, a label, --read-only or --writable");
   });
   CLI::App& handover =
       *volume.add_subcommand("handover", "Pass a volume to another gateway for a live migration");

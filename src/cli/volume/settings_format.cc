@@ -33,6 +33,7 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
     parts.push_back(FormatSize(limit.per_second) + "/s");
     if (limit.burst != 0) parts.back() += fmt::format(" (burst {})", FormatSize(limit.burst));
   }
+  if (!settings.labels.empty()) parts.push_back("labels " + FormatLabels(settings.labels));
   if (parts.empty()) return default_text;
   return absl::StrJoin(parts, ", ");
 }

@@ -1,6 +1,7 @@
 #include "cli/volume/settings_options.h"
 
 #include "cli/command_line.h"
+#include "cli/volume/label_options.h"
 
 namespace walbd {
 
@@ -26,6 +27,7 @@ void SettingsOptions::AddTo(CLI::App& command) {
   command.add_flag_callback(
              "--any-class", [this] { device_class = ""; }, "Undo --class")
       ->excludes(named_class);
+  AddLabelOptions(command, *this);
 }
 
 }  // namespace walbd

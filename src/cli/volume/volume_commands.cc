@@ -11,6 +11,7 @@
 #include "cli/status/status_text.h"
 #include "cli/volume/attach_command.h"
 #include "cli/volume/commands.h"
+#include "cli/volume/label_options.h"
 #include "cli/volume/progress_bar.h"
 #include "cli/volume/settings_options.h"
 #include "controller/assessment.h"
@@ -21,6 +22,10 @@ namespace {
 struct VolumeArguments {
   std::string name;
   std::vector<std::string> names;  // Of `delete`.
+  std::string new_name;
+  std::optional<uint64_t> volume_id;
+  LabelFilter label_filter;
+  bool is_idempotent = false;
   uint64_t size_bytes = 0;
   uint32_t count = 0;
   std::string gateway_name;
@@ -66,7 +71,10 @@ Status PrintChangedLayout(const Result<VolumeLayout>& layout, std::string_view v
 }
 
 Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
-  const CreateVolumeOperation volume{arguments.name, arguments.size_bytes, arguments.settings};
+  const CreateVolumeOperation volume{.name = arguments.name,
+                                     .size_bytes = arguments.size_bytes,
+                                     .settings = arguments.settings,
+                                     .allows_existing = arguments.is_idempotent};
   if (arguments.count != 0) return CreateManyVolumes(client, arguments, volume);
   return PrintChangedLayout(client.Execute(volume), "Created");
 }
@@ -78,9 +86,18 @@ Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
       "Resized");
 }
 
-Status RunList(ClusterClient& client, const VolumeArguments& /*arguments*/) {
-  const Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
+Status RunRename(ClusterClient& client, const VolumeArguments& arguments) {
+  return PrintChangedLayout(client.Execute(RenameVolumeOperation{arguments.name, arguments.new_name,
+                                                                 arguments.volume_id}),
+                            fmt::format("Renamed {} to", arguments.name));
+}
+
+Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
+  Result<ClusterStatus> cluster = client.Run(GetVisibleClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
+  std::erase_if(cluster->volumes, [&](const VolumeStatus& volume) {
+    return !arguments.label_filter.Matches(volume.record.layout.settings.labels);
+  });
   PrintValue(cluster->volumes, FormatVolumeList);
   return {};
 }
@@ -123,13 +140,16 @@ void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>&
 }
 
 Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<std::vector<VolumeLayout>> layouts = client.Run(FindLayouts, arguments.names);
+  const Result<std::vector<VolumeLayout>> layouts =
+      client.Run(FindLayouts, arguments.names, arguments.is_idempotent);
   if (!layouts) return std::unexpected(layouts.error());
-  if (Status confirmed = Confirm(arguments.is_confirmed, DescribeDeletion(*layouts)); !confirmed) {
+  if (Status confirmed =
+          Confirm(arguments.is_confirmed || layouts->empty(), DescribeDeletion(*layouts));
+      !confirmed) {
     return confirmed;
   }
-  const std::vector<Status> results = client.Execute(
-      DeleteVolumesOperation{*layouts, arguments.ignores_unreachable, arguments.is_forced});
+  const std::vector<Status> results = client.Execute(DeleteVolumesOperation{
+      *layouts, arguments.ignores_unreachable, arguments.is_forced, arguments.is_idempotent});
   std::vector<VolumeLayout> deleted_layouts;
   Status status;
   for (size_t index = 0; index < results.size(); ++index) {
@@ -247,10 +267,11 @@ void AddVolumeCommands(CommandLine& command_line) {
   };
 
   CLI::App& create = add_command("create", "Create a thin volume with three replicas", RunCreate);
-  add_command("list", "List the volumes", RunList);
+  CLI::App& list = add_command("list", "List the volumes", RunList);
   add_command("info", "Show a volume and its replicas", RunInfo);
   CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
   CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
+  CLI::App& rename = add_command("rename", "Rename a volume that is not attached", RunRename);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
   CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
   CLI::App& recover =
@@ -285,6 +306,20 @@ void AddVolumeCommands(CommandLine& command_line) {
   create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
       ->check(CLI::Range(1U, CreateVolumeSeriesOperation::kMaxCount));
   arguments->settings.AddTo(create);
+  create.add_flag("--if-not-exists", arguments->is_idempotent,
+                  "Succeed if the volume exists with this size and these settings");
+  AddLabelFilterOption(list, arguments->label_filter);
+  AddNameOption(rename, "NEW_NAME", arguments->new_name, "volume", "A name that is free")
+      ->required();
+  rename.add_option_function<std::string>(
+      "--id",
+      [arguments](const std::string& text) {
+        const Result<uint64_t> id = ParseClusterId(text);
+        if (!id) throw CLI::ValidationError("--id", id.error().message);
+        arguments->volume_id = *id;
+      },
+      "Rename only the volume with this id, and succeed if it has NEW_NAME already");
+  remove.add_flag("--if-exists", arguments->is_idempotent, "Skip the names that do not exist");
   remove.add_flag("--force", arguments->is_forced,
                   "Delete even if it is attached. Its client loses the disk");
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,

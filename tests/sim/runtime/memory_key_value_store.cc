@@ -37,6 +37,7 @@ void MemoryKeyValueServer::SetDown(bool is_down) {
 
 void MemoryKeyValueServer::Compact() {
   history_.clear();
+  replaced_entries_.clear();
   compacted_revision_ = revision_;
 }
 
@@ -67,18 +68,23 @@ Task<> MemoryKeyValueServer::RunAfter(Duration delay, Callback<> action) {
 
 // It keeps no old values, so it reports a revision as compacted once the range has changed.
 Result<RangePage> MemoryKeyValueServer::ReadRange(const RangeRequest& request) const {
-  const auto is_later_change = [&](const WatchEvent& event) {
-    return event.revision > request.revision && event.key >= request.begin_key &&
-           event.key < request.end_key;
-  };
-  if (request.revision != 0 &&
-      (request.revision < compacted_revision_ || request.revision > revision_ ||
-       std::ranges::any_of(history_, is_later_change))) {
-    return MakeError(ErrorCode::kUnavailable, "etcd: revision {} is compacted", request.revision);
+  const Revision revision = request.revision != 0 ? request.revision : revision_;
+  if (revision < compacted_revision_ || revision > revision_) {
+    return MakeError(ErrorCode::kUnavailable, "etcd: revision {} is compacted", revision);
   }
+  std::map<std::string, KeyValue> earlier_entries;
+  if (revision < revision_) earlier_entries = entries_;
+  for (size_t count = history_.size(); count > 0 && history_[count - 1].revision > revision;
+       --count) {
+    const KeyValue& replaced = replaced_entries_[count - 1];
+    earlier_entries[replaced.key] = replaced;
+    if (replaced.revision == 0) earlier_entries.erase(replaced.key);
+  }
+  const std::map<std::string, KeyValue>& entries =
+      revision < revision_ ? earlier_entries : entries_;
   RangePage page{.revision = revision_};
-  for (auto entry = entries_.lower_bound(request.begin_key);
-       entry != entries_.end() && entry->first < request.end_key && !page.has_more; ++entry) {
+  for (auto entry = entries.lower_bound(request.begin_key);
+       entry != entries.end() && entry->first < request.end_key && !page.has_more; ++entry) {
     page.has_more = page.entries.size() == request.max_entry_count;
     if (!page.has_more) page.entries.push_back(entry->second);
   }
@@ -108,6 +114,8 @@ Result<Revision> MemoryKeyValueServer::Commit(const Transaction& transaction) {
   }
   const Revision new_revision = revision_ + 1;
   for (const Mutation& mutation : transaction.mutations) {
+    const auto entry = entries_.find(mutation.key);
+    KeyValue replaced = entry != entries_.end() ? entry->second : KeyValue{.key = mutation.key};
     if (mutation.value) {
       entries_[mutation.key] = {mutation.key, *mutation.value, new_revision};
     } else if (entries_.erase(mutation.key) == 0) {
@@ -116,11 +124,13 @@ Result<Revision> MemoryKeyValueServer::Commit(const Transaction& transaction) {
     key_leases_.erase(mutation.key);
     if (mutation.lease_id != 0) key_leases_[mutation.key] = mutation.lease_id;
     history_.push_back({mutation.key, mutation.value, new_revision});
+    replaced_entries_.push_back(std::move(replaced));
     revision_ = new_revision;
   }
   while (history_.size() > kMaxHistorySize) {
     compacted_revision_ = history_.front().revision;
     history_.pop_front();
+    replaced_entries_.pop_front();
   }
   NotifyWatches();
   return revision_;

@@ -75,6 +75,7 @@ class MemoryKeyValueServer {
   std::map<std::string, LeaseId> key_leases_;
   std::map<LeaseId, Lease> leases_;
   std::deque<WatchEvent> history_;
+  std::deque<KeyValue> replaced_entries_;  // One for each event. Revision 0 if the key was absent.
   std::vector<Condition*> watch_conditions_;
   TaskGroup deliveries_;
 };
