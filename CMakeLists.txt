@@ -32,6 +32,7 @@ include(cmake/components.cmake)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
+find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
@@ -85,9 +86,16 @@ walbd_add_component(launcher walbd_config)
 
 walbd_add_component(hypervisor walbd_config PkgConfig::systemd pugixml::pugixml)
 
+walbd_add_component(api walbd_admin walbd_hypervisor Boost::headers)
+set(openapi_text_source ${PROJECT_BINARY_DIR}/openapi_text.cc)
+file(READ src/api/openapi.json WALBD_OPENAPI_TEXT)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/api/openapi.json)
+configure_file(src/api/openapi_text.cc.in ${openapi_text_source} @ONLY)
+target_sources(walbd_api PRIVATE ${openapi_text_source})
+
 walbd_add_component(load_generator walbd_gateway nlohmann_json::nlohmann_json)
 
-walbd_add_component(cli walbd_admin walbd_hypervisor walbd_launcher walbd_load_generator
+walbd_add_component(cli walbd_api walbd_hypervisor walbd_launcher walbd_load_generator
                     walbd_metrics CLI11::CLI11 PkgConfig::systemd PkgConfig::zstd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")

@@ -13,6 +13,7 @@ build_packages=(
   etcd-server
   g++
   libabsl-dev
+  libboost-dev
   libcli11-dev
   libfmt-dev
   libipsec-mb-dev
@@ -45,6 +46,7 @@ test_packages=(
   clang-format-19
   clang-tidy-19
   cryptsetup-bin
+  curl
   e2fsprogs
   etcd-client
   faketime
@@ -70,9 +72,11 @@ test_packages=(
   mypy
   nbdkit
   nftables
+  openapi-specification
   openssl
   ovmf
   prometheus
+  python3-jsonschema
   python3-libnbd
   python3-pytest
   python3-pytest-xdist

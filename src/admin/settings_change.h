@@ -31,7 +31,7 @@ struct SettingsChange {
   Limit request_limit;
   Limit byte_limit;
   std::optional<bool> is_read_only;
-  std::optional<std::string> device_class;  // Empty for any store.
+  std::optional<std::string> device_class;                   // Empty for any store.
   std::map<std::string, std::optional<std::string>> labels;  // An absent value removes the label.
 };
 

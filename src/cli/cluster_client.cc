@@ -1,13 +1,12 @@
 #include "cli/cluster_client.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/backoff.h"
 #include "cli/cluster/enrollment.h"
-#include "gateway/nbd/server.h"
+#include "hypervisor/attach_arguments.h"
 #include "io/address.h"
 #include "io/tls/certificate.h"
 #include "io/tls/revocation.h"
@@ -230,23 +229,6 @@ Status ClusterClient::CheckClusterId(const Result<uint64_t>& recorded_id) const 
   if (*recorded_id == config_.cluster_id) return {};
   return MakeError(ErrorCode::kInvalidArgument, "etcd holds cluster {}, but {} has cluster.id {}",
                    FormatId(*recorded_id), config_.path.string(), FormatId(config_.cluster_id));
-}
-
-std::string FormatNbdUri(const std::string& address, const std::string& volume_name) {
-  const std::string socket_path = ParseAddress(address).value_or(Address()).unix_path;
-  if (socket_path.empty()) {
-    return fmt::format("{}://{}/{}", nbd::RequiresTls(address) ? "nbds" : "nbd", address,
-                       volume_name);
-  }
-  std::string uri = fmt::format("nbd+unix:///{}?socket=", volume_name);
-  for (const char character : socket_path) {
-    if (absl::ascii_isalnum(character) || std::string_view("/-._~").contains(character)) {
-      uri += character;
-    } else {
-      uri += fmt::format("%{:02X}", static_cast<uint8_t>(character));
-    }
-  }
-  return uri;
 }
 
 }  // namespace walbd

@@ -87,7 +87,4 @@ class ClusterClient {
   bool has_reported_gateway_ = false;
 };
 
-// `address` is a valid NBD listen address, and `volume_name` a valid name.
-std::string FormatNbdUri(const std::string& address, const std::string& volume_name);
-
 }  // namespace walbd

@@ -23,6 +23,8 @@ void AddHelpCommands(CommandLine& command_line);
 void AddAttachmentCommands(CommandLine& command_line);
 // `walbd snapshot create`, `delete` and `list`.
 void AddSnapshotCommands(CommandLine& command_line);
+// `walbd api url`.
+void AddApiCommands(CommandLine& command_line);
 // `walbd volume ...`.
 void AddVolumeCommands(CommandLine& command_line);
 

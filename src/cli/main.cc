@@ -51,6 +51,7 @@ int main(int argument_count, char** arguments) {
   walbd::AddNodeCommands(command_line);
   walbd::AddGatewayCommands(command_line);
   walbd::AddCatalogCommands(command_line);
+  walbd::AddApiCommands(command_line);
   walbd::AddHypervisorCommands(command_line);
   walbd::AddTopCommand(command_line);
   walbd::AddBenchCommand(command_line);

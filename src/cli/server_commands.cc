@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "api/api_service.h"
 #include "cli/access_agents.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
@@ -97,10 +98,14 @@ class GatewayService final : public Service {
 
 class ControllerService final : public Service {
  public:
-  ControllerService(ClusterClient& client, ControllerOptions options)
-      : client_(client), options_(std::move(options)) {}
+  ControllerService(ClusterClient& client, const Config& config)
+      : client_(client), config_(config), options_(config.controller) {}
 
   Task<Status> Start() override {
+    if (config_.api.is_enabled) {
+      const Status started = co_await StartApi();
+      if (!started) co_return started;
+    }
     options_.check_certificate = CheckOwnCertificate;
     controller_ = Controller::Start(client_.GetAccess(), options_);
     access_agent_.emplace(client_);
@@ -108,6 +113,7 @@ class ControllerService final : public Service {
   }
 
   Task<Status> Stop() override {
+    api_.reset();
     if (!controller_) co_return Status();
     const Status resigned = co_await controller_->Stop();
     if (!resigned) spdlog::warn("leadership not resigned: {}", resigned.error().message);
@@ -119,8 +125,27 @@ class ControllerService final : public Service {
   }
 
  private:
+  // The previous address is only a preference, so a failure to read it is ignored.
+  Task<Status> StartApi() {
+    Catalog catalog(client_.GetAccess().metadata);
+    const auto controllers = co_await catalog.ListControllers();
+    std::string previous_address;
+    for (const auto& [record, is_live] :
+         controllers.value_or(std::vector<Registered<ProcessRecord>>())) {
+      if (record.name == options_.name) previous_address = record.api_address;
+    }
+    auto api = api::ApiService::Start(config_, client_.GetAccess().layout_key, previous_address);
+    if (!api) co_return std::unexpected(api.error());
+    api_ = std::move(*api);
+    options_.api_address = api_->GetAddress();
+    spdlog::info("{} serves the API at https://{}", options_.name, options_.api_address);
+    co_return Status();
+  }
+
   ClusterClient& client_;
+  const Config& config_;
   ControllerOptions options_;
+  std::unique_ptr<api::ApiService> api_;
   std::unique_ptr<Controller> controller_;
   std::optional<ControllerAccessAgent> access_agent_;
 };
@@ -201,10 +226,9 @@ Status RunGateway(const Config& config, bool only_checks) {
 }
 
 Status RunController(const Config& config) {
-  return RunServer(Role::kController, config.controller.name, config,
-                   config.metrics.controller_address, [&](ClusterClient& client) {
-                     return std::make_unique<ControllerService>(client, config.controller);
-                   });
+  return RunServer(
+      Role::kController, config.controller.name, config, config.metrics.controller_address,
+      [&](ClusterClient& client) { return std::make_unique<ControllerService>(client, config); });
 }
 
 struct RemovalArguments {

@@ -95,6 +95,16 @@ class SectionReader {
     table.ReadInteger("max_moves_per_node", controller.max_moves_per_node, 1);
     table.ReadBoolean("rebalance", controller.rebalances);
     ReadSeconds(table, "rebalance_delay_seconds", controller.rebalance_delay);
+    ApiConfig& api = config_.api;
+    table.ReadBoolean("api", api.is_enabled);
+    table.ReadString("api_listen", StoreAddressText(api.listen_address));
+    table.ReadString("api_advertise", StoreAddressText(api.advertised_address));
+    const Result<Address> advertised =
+        ParseAddress(api.advertised_address.empty() ? api.listen_address : api.advertised_address);
+    if (advertised &&
+        (advertised->IsWildcard() || advertised->IsUnix() || api.listen_address.empty())) {
+      table.RejectKey("api_advertise", "must be a HOST:PORT at which clients reach api_listen");
+    }
   }
 
   void ReadNode(TomlReader& table) {

@@ -25,6 +25,13 @@ struct MetricsConfig {
   bool exports_volume_series = false;
 };
 
+// The REST API of a controller.
+struct ApiConfig {
+  bool is_enabled = true;
+  std::string listen_address;      // Empty for a port of loopback.
+  std::string advertised_address;  // Empty for `listen_address`.
+};
+
 // The default `relay_directory`, inside `state_directory`.
 inline constexpr const char* kRelayDirectoryName = "relay";
 inline constexpr uint16_t kDefaultStorePort = 7400;
@@ -49,6 +56,7 @@ struct Config {
   std::optional<NodeOptions> node;
   std::optional<GatewayOptions> gateway;
   MetricsConfig metrics;
+  ApiConfig api;
 };
 
 // An error names the file, and the line and key where there is one. Relative paths in the file are

@@ -307,4 +307,18 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   co_return status;
 }
 
+std::string_view GetNodeStateName(const NodeStatus& node) {
+  // The lease outlasts a crash, so it decides only when no store could answer.
+  const bool has_answered = std::ranges::any_of(
+      node.stores, [](const StoreStatus& store) { return store.statistics.has_value(); });
+  const bool has_only_failed_stores = std::ranges::none_of(
+      node.stores, [](const StoreStatus& store) { return store.record.failure.empty(); });
+  return has_answered || (has_only_failed_stores && node.is_live) ? "up" : "down";
+}
+
+std::string_view GetStoreStateName(const StoreStatus& store) {
+  if (!store.record.failure.empty()) return "failed";
+  return store.statistics ? "up" : "unreachable";
+}
+
 }  // namespace walbd

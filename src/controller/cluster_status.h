@@ -88,6 +88,10 @@ struct NodeStatus {
   NodeMode mode;
 };
 
+// Return "up" or "down", and "up", "unreachable" or "failed".
+std::string_view GetNodeStateName(const NodeStatus& node);
+std::string_view GetStoreStateName(const StoreStatus& store);
+
 // See controller/unrecorded_replicas.h.
 struct UnrecordedReplica {
   uint64_t volume_id = 0;

@@ -23,7 +23,8 @@ class ElectedController final : public Controller {
       : cluster_(cluster),
         loop_(cluster.stores.GetLoop()),
         options_(std::move(options)),
-        registration_(loop_, cluster.metadata, ProcessRecord{.name = options_.name}),
+        registration_(loop_, cluster.metadata,
+                      ProcessRecord{.name = options_.name, .api_address = options_.api_address}),
         upgrader_(std::in_place, cluster.metadata),
         confirmation_timer_(loop_, [this] { StopLeading(); }) {
     tasks_.Spawn(RunCampaign());

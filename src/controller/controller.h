@@ -16,6 +16,7 @@ namespace walbd {
 
 struct ControllerOptions {
   std::string name = "controller0";  // Unique among the cluster's controllers.
+  std::string api_address;           // Published in its record.
   // The replicas of a store that has not answered for this long are replaced.
   Duration node_down_timeout = std::chrono::minutes(10);
   // A creation or deletion that has made no progress for this long is cleaned up.

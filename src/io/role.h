@@ -10,11 +10,11 @@
 namespace walbd {
 
 // What a certificate entitles its holder to do (docs/security.md).
-enum class Role : uint8_t { kAdmin, kController, kNode, kGateway, kEtcd, kNbdClient };
+enum class Role : uint8_t { kAdmin, kController, kNode, kGateway, kEtcd, kNbdClient, kProvisioner };
 
 // Indexed by Role.
-inline constexpr std::array<std::string_view, 6> kCertificateRoleNames = {
-    "admin", "controller", "node", "gateway", "etcd", "nbd-client"};
+inline constexpr std::array<std::string_view, 7> kCertificateRoleNames = {
+    "admin", "controller", "node", "gateway", "etcd", "nbd-client", "provisioner"};
 
 constexpr std::string_view GetRoleName(Role role) {
   return kCertificateRoleNames.at(std::to_underlying(role));

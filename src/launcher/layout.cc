@@ -106,16 +106,19 @@ std::string MakeGatewayConfig(const DevLayout& layout, uint32_t index) {
       FormatFlag("connection_per_volume", layout.connection_per_volume));
 }
 
-// A process or the administrator.
+// A process, the administrator, or a client of the API.
 struct DevIdentity {
   tls::Subject subject;
   fs::path config_path;
-  std::string config;
+  std::string config;  // Empty if the role has no file.
 };
 
 std::vector<DevIdentity> ListDevIdentities(const DevLayout& layout) {
   std::vector<DevIdentity> identities = {
-      {{Role::kAdmin, "admin"}, layout.GetClientConfigPath(), MakeClusterSection(layout)}};
+      {{Role::kAdmin, "admin"}, layout.GetClientConfigPath(), MakeClusterSection(layout)},
+      {{Role::kProvisioner, "provisioner"},
+       layout.directory / "provisioner" / kConfigFileName,
+       ""}};
   const auto add_processes = [&](Role role, uint32_t count, auto get_name, auto make_config) {
     for (uint32_t index = 0; index < count; ++index) {
       tls::Subject subject{role, get_name(index)};
@@ -264,7 +267,7 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
       created_paths.push_back(directory / kKeyFileName);
       created_paths.push_back(directory / kCertificateFileName);
     }
-    if (fs::exists(config_path)) continue;
+    if (config.empty() || fs::exists(config_path)) continue;
     if (Status status = WriteTextFile(config_path, config); !status) return status;
     created_paths.push_back(config_path);
   }

@@ -259,6 +259,17 @@ Task<Result<std::vector<Registered<ProcessRecord>>>> Catalog::ListControllers() 
                                        keys::kLiveControllerPrefix);
 }
 
+Task<Result<GatewayRecord>> Catalog::GetGateway(std::string name) {
+  const std::string key = keys::kGatewayPrefix + name;
+  const RangeRequest request{key, key + '\0'};
+  Result<std::vector<GatewayRecord>> records =
+      co_await ReadRecords<GatewayRecord>(store_.ReadRange(request));
+  if (!records) co_return std::unexpected(records.error());
+  if (records->empty())
+    co_return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
+  co_return std::move(records->front());
+}
+
 Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
   const Result<KeyValue> entry = co_await ReadLeaderEntry(store_);
   if (!entry) co_return std::unexpected(entry.error());

@@ -74,6 +74,8 @@ class Catalog {
   Task<Result<std::vector<Registered<NodeRecord>>>> ListNodes();
   Task<Result<std::vector<Registered<GatewayRecord>>>> ListGateways();
   Task<Result<std::vector<Registered<ProcessRecord>>>> ListControllers();
+  // Fails with kNotFound unless the gateway has registered.
+  Task<Result<GatewayRecord>> GetGateway(std::string name);
   // Returns the name of the elected controller, or nothing if there is none.
   Task<Result<std::optional<std::string>>> GetLeaderName();
 

@@ -136,6 +136,15 @@ Task<Result<RecordedCertificates>> ReadCertificates(KeyValueStore& store) {
   co_return RecordedCertificates{CertificateList::Parse(text), page->revision};
 }
 
+Task<Status> CheckIsNotRevoked(KeyValueStore& store, PeerIdentity identity) {
+  const std::string id = FormatCertificateId(identity);
+  const Result<KeyValue> entry =
+      co_await store.Get(fmt::format("{}{}{}", keys::kCertificatePrefix, kRevokedPrefix, id));
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return Status();
+  co_return MakeError(ErrorCode::kPermissionDenied, "the certificate {} is revoked", id);
+}
+
 // After a loss of etcd every store calls this at once. One of them writes the entries, and the
 // others get a conflict and wait before they read the list again.
 Task<Result<RecordedCertificates>> MergeCertificates(KeyValueStore& store, CertificateList list) {

@@ -28,8 +28,9 @@ namespace walbd {
 inline constexpr std::string_view kLegacyGatewayUser = GetRoleName(Role::kGateway);
 
 // etcd checks no revocation, so the certificates of its members are not listed.
-inline constexpr std::array kRevocableRoles = {Role::kGateway, Role::kAdmin, Role::kController,
-                                               Role::kNode, Role::kNbdClient};
+inline constexpr std::array kRevocableRoles = {Role::kGateway,    Role::kAdmin,
+                                               Role::kController, Role::kNode,
+                                               Role::kNbdClient,  Role::kProvisioner};
 
 class CertificateList {
  public:
@@ -75,6 +76,9 @@ struct RecordedCertificates {
 };
 
 Task<Result<RecordedCertificates>> ReadCertificates(KeyValueStore& store);
+// Fails with kPermissionDenied if etcd has a revocation of `identity`, which is not a legacy
+// gateway.
+Task<Status> CheckIsNotRevoked(KeyValueStore& store, PeerIdentity identity);
 // Adds the entries of `list` that etcd lacks, and returns the union.
 Task<Result<RecordedCertificates>> MergeCertificates(KeyValueStore& store, CertificateList list);
 

@@ -23,3 +23,4 @@ walbd_add_fuzzer(vhost ../unit/gateway/memory_writer.cc ../unit/gateway/vhost_us
 walbd_add_fuzzer(request ${wire_sources})
 walbd_add_fuzzer(reply ${wire_sources})
 walbd_add_fuzzer(disk ${cluster_sources})
+walbd_add_fuzzer(api ../../src/api/openapi.cc ../../src/api/request_parser.cc ${openapi_text_source})

@@ -54,7 +54,7 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
   command
       .add_option("NAME", issue.holders,
                   "NAME or NAME=HOST[:PORT]. A node's HOST defaults to NAME. A gateway with a HOST "
-                  "also serves NBD over TLS there")
+                  "also serves NBD over TLS there, and a controller its API")
       ->required();
   command.add_option("--store", issue.store_paths, "Device or file of a node; may be repeated")
       ->type_name("PATH")

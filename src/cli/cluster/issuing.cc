@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr uint16_t kDefaultEtcdPort = 2379;
 constexpr uint16_t kDefaultNbdPort = 10809;
+constexpr uint16_t kDefaultApiPort = 7380;
 
 // Accepts "HOST", "HOST:PORT", "[IPV6]" and "[IPV6]:PORT".
 Result<Address> ParseHost(const std::string& text, uint16_t default_port) {
@@ -105,18 +106,29 @@ std::string FormatGatewaySection(const IssueOptions& issue, const std::string& n
   return text;
 }
 
+std::string FormatControllerSection(const std::string& name,
+                                    const std::optional<Address>& address) {
+  std::string text = fmt::format("\n[controller]\nname = \"{}\"\n", name);
+  if (!address) return text;
+  return text + fmt::format("api_listen = \"{}\"\napi_advertise = \"{}\"\n",
+                            FormatHostPort(GetListenHost(address->host, "::"), address->port),
+                            FormatHostPort(address->host, address->port));
+}
+
 // Returns the address of a holder that is a server. A node's host defaults to its name.
 Result<std::optional<Address>> ParseHolderAddress(Role role, const std::string& holder) {
   const size_t separator = holder.find('=');
   const bool has_host = separator != std::string::npos;
   if (!has_host && role != Role::kNode && role != Role::kEtcd) return std::nullopt;
-  if (role != Role::kNode && role != Role::kEtcd && role != Role::kGateway) {
+  if (role != Role::kNode && role != Role::kEtcd && role != Role::kGateway &&
+      role != Role::kController) {
     return MakeError(ErrorCode::kInvalidArgument, "'{}' names a host, but the role {} has none",
                      holder, GetRoleName(role));
   }
+  uint16_t default_port = role == Role::kGateway ? kDefaultNbdPort : kDefaultStorePort;
+  if (role == Role::kController) default_port = kDefaultApiPort;
   const Result<Address> address =
-      ParseHost(has_host ? holder.substr(separator + 1) : holder,
-                role == Role::kGateway ? kDefaultNbdPort : kDefaultStorePort);
+      ParseHost(has_host ? holder.substr(separator + 1) : holder, default_port);
   if (!address) return std::unexpected(address.error());
   return *address;
 }
@@ -130,11 +142,12 @@ std::optional<std::string> FormatRoleSections(const IssueOptions& issue, const s
     case Role::kGateway:
       return FormatGatewaySection(issue, name, address);
     case Role::kController:
-      return fmt::format("\n[controller]\nname = \"{}\"\n", name);
+      return FormatControllerSection(name, address);
     case Role::kAdmin:
       return "";
     case Role::kEtcd:
     case Role::kNbdClient:
+    case Role::kProvisioner:
       break;
   }
   return std::nullopt;

@@ -148,7 +148,9 @@ Task<Status> DeleteLiveKey(KeyValueStore& store, std::string gateway_name) {
 }
 
 Lines DescribeEtcdAccess(const GatewayCertificates& gateways, const PeerIdentity& certificate) {
-  if (certificate.role == Role::kNbdClient || certificate.IsNamedGateway()) return {};
+  if (certificate.role == Role::kNbdClient || certificate.role == Role::kProvisioner ||
+      certificate.IsNamedGateway())
+    return {};
   if (certificate.role != Role::kGateway) {
     return {
         fmt::format("etcd still admits it, because every {} has the same user there; only "
@@ -224,7 +226,8 @@ Task<Result<Lines>> ListUnconfirmedProcesses(ClusterAccess cluster, Role role) {
   const Result<GatewayCertificates> gateways = co_await ReadGatewayCertificates(cluster.metadata);
   if (!gateways) co_return std::unexpected(gateways.error());
   Result<Lines> lines;
-  if (role != Role::kNbdClient) {
+  // The API reads the revocation from etcd for each request.
+  if (role != Role::kNbdClient && role != Role::kProvisioner) {
     lines = co_await ListUnconfirmedStores(cluster, gateways->list);
   }
   if (!lines || !kNbdClientRoles.Contains(role)) co_return lines;

@@ -212,20 +212,6 @@ void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Js
   fmt::print(GetResultStream(), "\n}}\n");
 }
 
-std::string_view GetNodeStateName(const NodeStatus& node) {
-  // The lease outlasts a crash, so it decides only when no store could answer.
-  const bool has_answered = std::ranges::any_of(
-      node.stores, [](const StoreStatus& store) { return store.statistics.has_value(); });
-  const bool has_only_failed_stores = std::ranges::none_of(
-      node.stores, [](const StoreStatus& store) { return store.record.failure.empty(); });
-  return has_answered || (has_only_failed_stores && node.is_live) ? "up" : "down";
-}
-
-std::string_view GetStoreStateName(const StoreStatus& store) {
-  if (!store.record.failure.empty()) return "failed";
-  return store.statistics ? "up" : "unreachable";
-}
-
 std::string_view GetReplicaStateName(const MemberStatus& member) {
   return member.replica ? GetReplicaStateName(member.replica->state) : "unreachable";
 }

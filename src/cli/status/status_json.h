@@ -31,9 +31,7 @@ void PrintJson(const std::vector<VolumeStatus>& volumes);
 // `format` and `gateways` are the values of the fields of those names.
 void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Json& gateways);
 
-// The names that the JSON and the text output share.
-std::string_view GetNodeStateName(const NodeStatus& node);
-std::string_view GetStoreStateName(const StoreStatus& store);
+// The JSON and the text output share it.
 std::string_view GetReplicaStateName(const MemberStatus& member);
 
 }  // namespace walbd

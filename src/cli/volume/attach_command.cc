@@ -92,18 +92,7 @@ Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& 
     if (!path) return std::unexpected(path.error());
     return Address{.unix_path = *path};
   }
-  std::optional<Address> loopback_address;
-  for (const std::string& text : gateway.nbd_addresses) {
-    Result<Address> address = ParseAddress(text);
-    if (address && address->IsUnix()) return address;
-    if (address && address->IsLoopback() && !loopback_address) loopback_address = *address;
-  }
-  if (loopback_address && (!disk.has_id_in_name || !disk.attachment_name.empty()))
-    return *loopback_address;
-  return MakeError(ErrorCode::kNotFound,
-                   "gateway '{}' has no Unix socket for NBD, which it needs to tell VMs apart; add "
-                   "\"unix:PATH\" to its `listen`",
-                   gateway.name);
+  return FindNbdAddress(gateway, disk);
 }
 
 QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {

@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
-#include "cli/volume/attach_arguments.h"
+#include "hypervisor/attach_arguments.h"
 
 namespace walbd {
 

@@ -143,14 +143,17 @@ Result<CertificatePointer> CertificateAuthority::Issue(const Subject& subject, E
   const auto add_extension = [&](int type, const std::string& value) {
     AddExtension(*certificate, *certificate_, type, value);
   };
-  constexpr RoleSet kServerRoles = {Role::kNode, Role::kGateway, Role::kEtcd};
+  constexpr RoleSet kServerRoles = {Role::kNode, Role::kGateway, Role::kEtcd, Role::kController};
   add_extension(NID_authority_key_identifier, "keyid");
   add_extension(NID_basic_constraints, "critical,CA:FALSE");
   add_extension(NID_key_usage, "critical,digitalSignature");
   add_extension(NID_ext_key_usage,
                 kServerRoles.Contains(subject.role) ? "clientAuth,serverAuth" : "clientAuth");
   std::string alternative_names;
-  for (const std::string& host : subject.hosts) {
+  std::vector<std::string> hosts = subject.hosts;
+  // A controller's API listens on loopback by default.
+  if (subject.role == Role::kController) hosts.insert(hosts.end(), {"127.0.0.1", "localhost"});
+  for (const std::string& host : hosts) {
     if (Status valid = ValidateHost(host); !valid) return std::unexpected(valid.error());
     if (!alternative_names.empty()) alternative_names += ",";
     alternative_names += (IsIpAddress(host) ? "IP:" : "DNS:") + host;
@@ -164,6 +167,11 @@ Result<CertificatePointer> CertificateAuthority::Renew(X509& previous,
   if (X509_verify(&previous, key_.get()) != 1) {
     ERR_clear_error();
     return MakeError(ErrorCode::kInvalidArgument, "another CA signed the certificate");
+  }
+  // The certificate of a controller before release 0.4 cannot serve the API.
+  if (const std::optional<PeerIdentity> identity = GetIdentity(previous);
+      identity && identity->role == Role::kController && ListHosts(previous).empty()) {
+    return Issue({Role::kController, identity->name}, *X509_get0_pubkey(&previous), validity);
   }
   return Sign(CertificatePointer(X509_dup(&previous)), validity);
 }

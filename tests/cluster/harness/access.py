@@ -89,7 +89,8 @@ def is_admitted_by_etcd(cluster: Cluster, holder: str | Path) -> bool:
     return result.returncode == 0
 
 
-def is_admitted_by_store(cluster: Cluster, holder: str | Path, node: str) -> bool:
+def is_admitted_by_store(cluster: Cluster, holder: str | Path, node: str,
+                         expected_alert: str = "CERTIFICATE_REVOKED") -> bool:
     """A store that admits the certificate sends a heartbeat, and otherwise an alert."""
     host, port = cluster.read_config(node)["node"]["stores"][0]["listen"].split(":")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -102,5 +103,5 @@ def is_admitted_by_store(cluster: Cluster, holder: str | Path, node: str) -> boo
         try:
             return bool(stream.recv(1))
         except ssl.SSLError as error:
-            assert "CERTIFICATE_REVOKED" in str(error), error
+            assert expected_alert in str(error), error
             return False

@@ -1,4 +1,4 @@
-#include "cli/volume/attach_arguments.h"
+#include "hypervisor/attach_arguments.h"
 
 #include <gmock/gmock.h>
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "cli/cluster_client.h"
 #include "cli/status/status_json.h"
 #include "cli/status/status_text.h"
+#include "hypervisor/attach_arguments.h"
 
 namespace walbd {
 namespace {

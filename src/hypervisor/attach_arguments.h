@@ -4,9 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/volume/qemu_version.h"
 #include "gateway/export_name.h"
+#include "hypervisor/qemu_version.h"
 #include "io/address.h"
+#include "metadata/records.h"
 
 namespace walbd {
 
@@ -39,5 +40,11 @@ std::string FormatVmstateArguments(const std::string& relay_address);
 
 // Returns a <disk> element. `target_device` is its name in the domain, such as "vdb".
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device);
+
+// Returns the address at which `disk` reaches `gateway` from its host.
+Result<Address> FindNbdAddress(const GatewayRecord& gateway, const DiskAttachment& disk);
+
+// `address` is a valid NBD listen address, and `volume_name` a valid name.
+std::string FormatNbdUri(const std::string& address, const std::string& volume_name);
 
 }  // namespace walbd

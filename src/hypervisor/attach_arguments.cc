@@ -1,5 +1,6 @@
-#include "cli/volume/attach_arguments.h"
+#include "hypervisor/attach_arguments.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -9,6 +10,7 @@
 #include "base/units.h"
 #include "config/shell_quoting.h"
 #include "gateway/disk_serial.h"
+#include "gateway/nbd/server.h"
 #include "hypervisor/vmstate_object.h"
 
 namespace walbd {
@@ -133,6 +135,38 @@ std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& tar
                      disk.GetExportName(), host, kNbdReconnectDelaySeconds, kBlockSize,
                      MakeDiskSerial(disk.volume_name), target,
                      disk.IsReadOnly() ? "\n  <readonly/>" : "");
+}
+
+Result<Address> FindNbdAddress(const GatewayRecord& gateway, const DiskAttachment& disk) {
+  std::optional<Address> loopback_address;
+  for (const std::string& text : gateway.nbd_addresses) {
+    Result<Address> address = ParseAddress(text);
+    if (address && address->IsUnix()) return address;
+    if (address && address->IsLoopback() && !loopback_address) loopback_address = *address;
+  }
+  if (loopback_address && (!disk.has_id_in_name || !disk.attachment_name.empty()))
+    return *loopback_address;
+  return MakeError(ErrorCode::kNotFound,
+                   "gateway '{}' has no Unix socket for NBD, which it needs to tell VMs apart; add "
+                   "\"unix:PATH\" to its `listen`",
+                   gateway.name);
+}
+
+std::string FormatNbdUri(const std::string& address, const std::string& volume_name) {
+  const std::string socket_path = ParseAddress(address).value_or(Address()).unix_path;
+  if (socket_path.empty()) {
+    return fmt::format("{}://{}/{}", nbd::RequiresTls(address) ? "nbds" : "nbd", address,
+                       volume_name);
+  }
+  std::string uri = fmt::format("nbd+unix:///{}?socket=", volume_name);
+  for (const char character : socket_path) {
+    if (absl::ascii_isalnum(character) || std::string_view("/-._~").contains(character)) {
+      uri += character;
+    } else {
+      uri += fmt::format("%{:02X}", static_cast<uint8_t>(character));
+    }
+  }
+  return uri;
 }
 
 }  // namespace walbd

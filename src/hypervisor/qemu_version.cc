@@ -1,4 +1,4 @@
-#include "cli/volume/qemu_version.h"
+#include "hypervisor/qemu_version.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
