@@ -23,14 +23,19 @@ constexpr size_t kCopiedRemainderDivisor = 32;
 std::span<uint8_t> ReceiveBuffer::PrepareSpace(size_t required_size, size_t min_space_size) {
   required_size = std::max(required_size, size_ + 1);
   if (storage_.size() < std::max(required_size, size_ + min_space_size)) {
+    const size_t slack_size = std::max(kLargeMessageSlack, min_space_size);
     Buffer space;
     if (required_size <= kMaxSmallMessageSize) {
       space = arena_.GetFreeSpace(required_size + kMinReadAheadSize);
       is_arena_space_prepared_ = true;
+      // Another large message is likely, and its bytes in the arena would have to be copied.
+      if (last_large_message_ == LargeMessage::kConsumed)
+        space = space.Slice(0, required_size + slack_size);
     } else {
       // Doubling keeps the copying linear for a handler that asks for a little more each time.
-      const size_t capacity =
-          std::max(required_size + std::max(kLargeMessageSlack, min_space_size), 2 * size_);
+      const bool has_grown = std::exchange(last_large_message_, LargeMessage::kIncomplete) ==
+                             LargeMessage::kIncomplete;
+      const size_t capacity = std::max(required_size + slack_size, has_grown ? 2 * size_ : 0);
       // A message ends with its payload. Aligning the end aligns a payload of whole blocks.
       const size_t padding = RoundUp(required_size, kBlockSize) - required_size;
       space = Buffer::Allocate(padding + capacity).Slice(padding, capacity);
@@ -52,6 +57,8 @@ void ReceiveBuffer::Commit(size_t received_size) {
 void ReceiveBuffer::Consume(size_t size) {
   WALBD_CHECK(size <= size_);
   size_ -= size;
+  last_large_message_ = last_large_message_ == LargeMessage::kIncomplete ? LargeMessage::kConsumed
+                                                                         : LargeMessage::kNone;
   if (size_ <=
       std::max(kMaxCopiedRemainderSize, storage_.GetAllocatedSize() / kCopiedRemainderDivisor)) {
     Assign(storage_.span().subspan(size, size_));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "base/buffer.h"
@@ -27,10 +28,14 @@ class ReceiveBuffer {
   void Assign(ByteSpan bytes);
 
  private:
+  // The state of the current or last message, if it has an allocation of its own.
+  enum class LargeMessage : uint8_t { kNone, kIncomplete, kConsumed };
+
   BufferArena& arena_;
   Buffer storage_;  // The unconsumed bytes, and then free space that only this stream may use.
   size_t size_ = 0;
   bool is_arena_space_prepared_ = false;
+  LargeMessage last_large_message_ = LargeMessage::kNone;
 };
 
 }  // namespace walbd
