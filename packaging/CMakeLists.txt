@@ -21,6 +21,9 @@ install(CODE "set(bin_directory [[${CMAKE_INSTALL_BINDIR}]])
 install(SCRIPT systemd/install_units.cmake)
 install(FILES systemd/vmstate-relay.socket DESTINATION lib/systemd/system
         RENAME walbd-vmstate-relay.socket)
+install(FILES systemd/etcd.service DESTINATION lib/systemd/system RENAME walbd-etcd.service)
+install(PROGRAMS walbd-setup-machine TYPE SBIN)
+install(FILES walbd-setup-machine.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME walbd.conf)
 install(FILES systemd/machine-scope.conf DESTINATION lib/systemd/system/machine-.scope.d
         RENAME walbd.conf)

@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "base/checksum.h"
+#include "config/config_reader.h"
 #include "config/toml_reader.h"
 #include "io/address.h"
 #include "metadata/records.h"
@@ -234,10 +235,15 @@ size_t SelectFirstEtcdEndpoint(const Config& config) {
 }  // namespace
 
 Result<Config> LoadConfig(const fs::path& path) {
+  const Result<toml::table> root = ParseTomlFile(path);
+  return root ? ReadConfig(*root, path) : std::unexpected(root.error());
+}
+
+Result<Config> ReadConfig(const toml::table& root, const fs::path& path) {
   Config config{.path = path};
   SectionReader reader(fs::absolute(path).parent_path(), config);
   const Status status =
-      TomlReader::ReadFile(path, std::bind_front(&SectionReader::ReadRoot, &reader));
+      TomlReader::ReadRoot(root, path, std::bind_front(&SectionReader::ReadRoot, &reader));
   if (!status) return std::unexpected(status.error());
   config.etcd.first_endpoint_index = SelectFirstEtcdEndpoint(config);
   return config;

@@ -59,8 +59,8 @@ std::vector<std::string> ListEtcdEndpoints(const std::vector<Address>& members) 
   return endpoints;
 }
 
-std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& members,
-                             size_t index) {
+std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& members, size_t index,
+                             std::string_view data_directory) {
   std::vector<std::string> peers;
   peers.reserve(members.size());
   for (const Address& member : members) {
@@ -71,7 +71,7 @@ std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& me
   const std::string listen_host = GetListenHost(own.host, "0.0.0.0");  // etcd adds IPv6.
   return fmt::format(R"(# Run `etcd --config-file etcd.yml` in this directory.
 name: {}
-data-dir: data
+data-dir: {}
 listen-client-urls: {}
 advertise-client-urls: {}
 listen-peer-urls: {}
@@ -90,7 +90,7 @@ auto-compaction-mode: periodic
 auto-compaction-retention: 5m
 logger: zap
 )",
-                     GetEtcdMemberName(index), FormatUrl(listen_host, own.port),
+                     GetEtcdMemberName(index), data_directory, FormatUrl(listen_host, own.port),
                      FormatUrl(own.host, own.port), FormatUrl(listen_host, own.port + 1),
                      FormatUrl(own.host, own.port + 1), absl::StrJoin(peers, ","),
                      FormatId(cluster_id), FormatEtcdSecurity("."),

@@ -23,7 +23,7 @@ std::string FormatClusterSection(uint64_t cluster_id, uint32_t initial_format_ve
 std::string GetEtcdMemberName(size_t index);
 std::vector<std::string> ListEtcdEndpoints(const std::vector<Address>& members);
 // Its paths are relative to etcd's working directory.
-std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& members,
-                             size_t index);
+std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& members, size_t index,
+                             std::string_view data_directory = "data");
 
 }  // namespace walbd

@@ -8,24 +8,37 @@
 
 namespace walbd {
 
-Status TomlReader::ReadFile(const std::filesystem::path& path, const TableVisitor& visit) {
+Result<toml::table> ParseTomlFile(const std::filesystem::path& path) {
   const Result<std::string> text = ReadTextFile(path);
   if (!text) return std::unexpected(text.error());
-  toml::table table;
   try {
-    table = toml::parse(*text, path.string());
+    return toml::parse(*text, path.string());
   } catch (const toml::parse_error& error) {
     return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
                      error.source().begin.line, error.description());
   }
+}
+
+Status TomlReader::ReadFile(const std::filesystem::path& path, const TableVisitor& visit) {
+  const Result<toml::table> root = ParseTomlFile(path);
+  return root ? ReadRoot(*root, path, visit) : std::unexpected(root.error());
+}
+
+Status TomlReader::ReadRoot(const toml::table& root, const std::filesystem::path& path,
+                            const TableVisitor& visit) {
   Status status;
-  TomlReader(table, "", status).VisitKeys(visit);
+  TomlReader(root, "", status).VisitKeys(visit);
   if (!status) status.error().message.insert(0, path.string());
   return status;
 }
 
 void TomlReader::ReadTable(std::string_view key, const TableVisitor& visit) {
   if (const toml::node* node = FindNode(key)) VisitTable(key, *node, visit);
+}
+
+bool TomlReader::SkipTable(std::string_view key) {
+  const toml::node* node = FindNode(key);
+  return node != nullptr && CheckType(key, *node, node->is_table(), "a table");
 }
 
 void TomlReader::ReadString(std::string_view key, const StringVisitor& visit) {
@@ -151,8 +164,9 @@ bool TomlReader::CheckType(std::string_view key, const toml::node& node, bool ha
 void TomlReader::RecordError(const toml::source_region& source, std::string_view key,
                              std::string_view cause) {
   if (!status_) return;
-  status_ = MakeError(ErrorCode::kInvalidArgument, ":{}: {}{}: {}", source.begin.line, key_prefix_,
-                      key, cause);
+  // A copy of a table has no lines.
+  const std::string line = source.begin ? fmt::format(":{}", source.begin.line) : "";
+  status_ = MakeError(ErrorCode::kInvalidArgument, "{}: {}{}: {}", line, key_prefix_, key, cause);
 }
 
 }  // namespace walbd

@@ -16,6 +16,9 @@
 
 namespace walbd {
 
+// An error names the file and the line.
+Result<toml::table> ParseTomlFile(const std::filesystem::path& path);
+
 // Reads the keys of one TOML table into typed variables. An absent key leaves its variable as it
 // is. A key that no method has read is an error. The first error in the file is reported as
 // "FILE:LINE: cause".
@@ -25,12 +28,17 @@ class TomlReader {
   // Validates a string and stores its converted value.
   using StringVisitor = std::function<Status(const std::string&)>;
 
+  // `path` appears in errors.
+  static Status ReadRoot(const toml::table& root, const std::filesystem::path& path,
+                         const TableVisitor& visit);
   static Status ReadFile(const std::filesystem::path& path, const TableVisitor& visit);
 
   bool HasKey(std::string_view key) const { return table_.contains(key); }
   void RequireKeys(std::vector<std::string_view> keys) { required_keys_ = std::move(keys); }
 
   void ReadTable(std::string_view key, const TableVisitor& visit);
+  // Returns whether `key` is a table, whose keys the caller has to check.
+  bool SkipTable(std::string_view key);
   void ReadString(std::string_view key, const StringVisitor& visit);
   // An array must not be empty.
   void ReadTableArray(std::string_view key, const TableVisitor& visit);

@@ -13,7 +13,7 @@ from harness.hypervisor import LIBVIRT_ROOT
 from harness.processes import run_command, start_child, stop_child
 
 REPOSITORY = Path(__file__).parents[2]
-ROLES = ("node", "gateway", "controller", "vmstate-relay")
+ROLES = ("node", "gateway", "controller", "vmstate-relay", "etcd")
 NOBODY_ID = 65534
 
 

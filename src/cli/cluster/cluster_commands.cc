@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/cluster/applying.h"
 #include "cli/cluster/issuing.h"
 #include "cli/cluster/reissuing.h"
 #include "cli/cluster/revoking.h"
@@ -20,6 +21,7 @@ struct ClusterArguments {
   ClusterDirectoryOptions options;
   std::vector<std::string> etcd_members;
   std::filesystem::path replaced_directory;
+  std::filesystem::path inventory_path;
   std::string role_name;
   IssueOptions issue;
   std::vector<std::string> names;  // Of `renew` and `reissue`.
@@ -132,6 +134,13 @@ void AddClusterCommands(CommandLine& command_line) {
   CLI::App& cluster = *command_line.GetRoot().add_subcommand(
       "cluster", "Issue and revoke certificates, with configuration for separate machines");
   command_line.AddConfigOption(cluster);
+
+  CLI::App& apply = AddClusterSubcommand(
+      cluster, "apply", "Write the files of every machine in an inventory", arguments->options);
+  apply.add_option("INVENTORY", arguments->inventory_path, "TOML file that describes the machines")
+      ->required();
+  command_line.SetAction(
+      apply, [arguments] { return ApplyInventory(arguments->options, arguments->inventory_path); });
 
   CLI::App& init = AddClusterSubcommand(
       cluster, "init", "Create the CA, an administrator and etcd's files", arguments->options);

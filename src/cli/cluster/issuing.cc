@@ -37,27 +37,6 @@ Result<Address> ParseHost(const std::string& text, uint16_t default_port) {
   return address;
 }
 
-Result<std::vector<Address>> ParseEtcdMembers(const std::vector<std::string>& texts) {
-  if (texts.size() != 1 && texts.size() != 3 && texts.size() != 5) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "--etcd names {} members; use 3 or 5, or 1 for a trial", texts.size());
-  }
-  std::vector<Address> members;
-  std::set<std::pair<std::string, uint32_t>> used_ports;
-  for (const std::string& text : texts) {
-    const Result<Address> member = ParseHost(text, kDefaultEtcdPort);
-    if (!member) return std::unexpected(member.error());
-    if (member->port == UINT16_MAX || !used_ports.emplace(member->host, member->port).second ||
-        !used_ports.emplace(member->host, member->port + 1).second) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the etcd member '{}' needs ports {} and {} for itself", text, member->port,
-                       member->port + 1);
-    }
-    members.push_back(*member);
-  }
-  return members;
-}
-
 Status CheckRoleOptions(const IssueOptions& issue) {
   const bool has_node_option =
       !issue.store_paths.empty() || issue.store_size || issue.journal_size || issue.rack;
@@ -152,11 +131,6 @@ std::optional<std::string> FormatRoleSections(const IssueOptions& issue, const s
   }
   return std::nullopt;
 }
-
-struct CertificateHolder {
-  tls::Subject subject;
-  std::optional<std::string> sections;
-};
 
 Result<std::vector<CertificateHolder>> ParseHolders(const IssueOptions& issue) {
   if (Status valid = CheckRoleOptions(issue); !valid) return std::unexpected(valid.error());
@@ -272,6 +246,27 @@ std::unique_ptr<ClusterClient> ConnectForEnrollment(const Config& config,
 
 }  // namespace
 
+Result<std::vector<Address>> ParseEtcdMembers(const std::vector<std::string>& texts) {
+  if (texts.size() != 1 && texts.size() != 3 && texts.size() != 5) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--etcd names {} members; use 3 or 5, or 1 for a trial", texts.size());
+  }
+  std::vector<Address> members;
+  std::set<std::pair<std::string, uint32_t>> used_ports;
+  for (const std::string& text : texts) {
+    const Result<Address> member = ParseHost(text, kDefaultEtcdPort);
+    if (!member) return std::unexpected(member.error());
+    if (member->port == UINT16_MAX || !used_ports.emplace(member->host, member->port).second ||
+        !used_ports.emplace(member->host, member->port + 1).second) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the etcd member '{}' needs ports {} and {} for itself", text, member->port,
+                       member->port + 1);
+    }
+    members.push_back(*member);
+  }
+  return members;
+}
+
 Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members) {
   const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
   return members ? Status() : std::unexpected(members.error());
@@ -282,11 +277,10 @@ Status IssueOptions::Validate() const {
   return parsed ? Status() : std::unexpected(parsed.error());
 }
 
-Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
-                                  const std::vector<std::string>& etcd_members,
-                                  const Config* replaced) {
-  const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
-  if (!members) return std::unexpected(members.error());
+Result<uint64_t> CreateClusterDirectory(const ClusterDirectoryOptions& options,
+                                        const std::vector<Address>& members,
+                                        std::string_view etcd_data_directory,
+                                        const Config* replaced) {
   const fs::path& directory = options.directory;
   if (fs::is_directory(directory) && !fs::is_empty(directory)) {
     return MakeError(ErrorCode::kAlreadyExists,
@@ -295,7 +289,8 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
                      directory.string());
   }
   if (replaced != nullptr) {
-    if (Status is_ready = CheckAuthorityIsReplaceable(*replaced); !is_ready) return is_ready;
+    if (Status is_ready = CheckAuthorityIsReplaceable(*replaced); !is_ready)
+      return std::unexpected(is_ready.error());
   }
   if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
     return std::unexpected(created.error());
@@ -313,18 +308,29 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
   if (status) {
     status = CreatePrivateFile(
         directory / kConfigFileName,
-        FormatClusterSection(cluster_id, format_version, ListEtcdEndpoints(*members)));
+        FormatClusterSection(cluster_id, format_version, ListEtcdEndpoints(members)));
   }
-  for (size_t index = 0; status && index < members->size(); ++index) {
+  for (size_t index = 0; status && index < members.size(); ++index) {
     const std::string name = GetEtcdMemberName(index);
-    status =
-        issuer->Issue({Role::kEtcd, name, {(*members)[index].host}}, validity, directory / name);
+    status = issuer->Issue({Role::kEtcd, name, {members[index].host}}, validity, directory / name);
     if (status) {
       status = CreatePrivateFile(directory / name / kEtcdConfigFileName,
-                                 FormatEtcdConfig(cluster_id, *members, index));
+                                 FormatEtcdConfig(cluster_id, members, index, etcd_data_directory));
     }
   }
-  if (!status) return status;
+  if (!status) return std::unexpected(status.error());
+  return cluster_id;
+}
+
+Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
+                                  const std::vector<std::string>& etcd_members,
+                                  const Config* replaced) {
+  const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
+  if (!members) return std::unexpected(members.error());
+  const Result<uint64_t> created = CreateClusterDirectory(options, *members, "data", replaced);
+  if (!created) return std::unexpected(created.error());
+  const uint64_t cluster_id = *created;
+  const fs::path& directory = options.directory;
   PrintResult({{"cluster_id", FormatId(cluster_id)}, {"directory", directory.string()}}, "");
   if (replaced != nullptr) {
     fmt::print("Created a new CA for cluster {}. Issue every name again in {}.\n",
@@ -344,17 +350,29 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
 
 Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Config>& config,
                          const IssueOptions& issue) {
+  const Result<std::vector<CertificateHolder>> holders = ParseHolders(issue);
+  if (!holders) return std::unexpected(holders.error());
+  Json directories = Json::array();
+  Status status = IssueHolders(options, config, issue, *holders, [&](const fs::path& directory) {
+    fmt::print("{}\n", directory.string());
+    directories.push_back(directory.string());
+  });
+  if (status) PrintResult({{"directories", directories}}, "");
+  return status;
+}
+
+Status IssueHolders(const ClusterDirectoryOptions& options, const Result<Config>& config,
+                    const IssueOptions& issue, const std::vector<CertificateHolder>& holders,
+                    const std::function<void(const fs::path&)>& on_written) {
   const Result<Issuer> issuer = Issuer::Load(options.directory);
   if (!issuer) return std::unexpected(issuer.error());
   if (!config) return std::unexpected(config.error());
-  const Result<std::vector<CertificateHolder>> holders = ParseHolders(issue);
-  if (!holders) return std::unexpected(holders.error());
   const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*config, issue);
   Result<CertificateList> list =
       client ? CollectCertificates(*client) : ReadCertificateFile(options.directory);
   if (!list) return std::unexpected(list.error());
   const auto check_names = [&]() -> Status {
-    for (const CertificateHolder& holder : *holders) {
+    for (const CertificateHolder& holder : holders) {
       Status is_free = CheckNameIsFree(options.directory / holder.subject.name, issue.role, *list);
       if (!is_free) return is_free;
     }
@@ -362,7 +380,7 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   };
   if (!client && !issue.is_offline && !check_names()) MergeRecordedCertificates(*config, *list);
   if (Status are_free = check_names(); !are_free) return are_free;
-  const bool reuses_name = std::ranges::any_of(*holders, [&](const CertificateHolder& holder) {
+  const bool reuses_name = std::ranges::any_of(holders, [&](const CertificateHolder& holder) {
     return std::ranges::any_of(kRevocableRoles, [&](Role role) {
       return !list->ListIssued(holder.subject.name, role).empty();
     });
@@ -370,16 +388,13 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);
-  Json directories = Json::array();
-  for (const CertificateHolder& holder : *holders) {
+  for (const CertificateHolder& holder : holders) {
     const fs::path directory = options.directory / holder.subject.name;
     Status status = WriteHolder(*issuer, options, holder, cluster_section);
     if (status && issue.role != Role::kEtcd) status = RecordReplacement(directory, *list);
     if (!status) return status;
-    fmt::print("{}\n", directory.string());
-    directories.push_back(directory.string());
+    if (on_written) on_written(directory);
   }
-  PrintResult({{"directories", directories}}, "");
   if (client) return PublishCertificates(*client, *list);
   Status updated = UpdateCertificateFiles(options.directory, *list);
   if (!updated || !reuses_name || issue.is_offline) return updated;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/result.h"
 #include "config/cluster_directory.h"
 #include "config/config.h"
+#include "io/address.h"
 #include "io/role.h"
 
 namespace walbd {
@@ -46,8 +48,14 @@ inline tls::GatewayTrust GetGatewayTrust(bool reaches_all_volumes) {
   return reaches_all_volumes ? tls::GatewayTrust::kAllVolumes : tls::GatewayTrust::kConfined;
 }
 
-// `etcd_members` are "HOST" or "HOST:PORT".
+// etcd's members are "HOST" or "HOST:PORT".
+Result<std::vector<Address>> ParseEtcdMembers(const std::vector<std::string>& texts);
 Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members);
+// InitializeClusterDirectory without its output. Returns the cluster's id.
+Result<uint64_t> CreateClusterDirectory(const ClusterDirectoryOptions& options,
+                                        const std::vector<Address>& members,
+                                        std::string_view etcd_data_directory,
+                                        const Config* replaced = nullptr);
 // `replaced` is the configuration in the directory of a running cluster, whose id and etcd peer CA
 // the new directory keeps.
 Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
@@ -56,6 +64,16 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
 // `config` is the cluster directory's, or the failure to load it.
 Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Config>& config,
                          const IssueOptions& issue);
+
+struct CertificateHolder {
+  tls::Subject subject;
+  std::optional<std::string> sections;  // Of its configuration after [cluster], if it has one.
+};
+
+// IssueCertificates without its output. Of `issue` it uses only `role` and `is_offline`.
+Status IssueHolders(const ClusterDirectoryOptions& options, const Result<Config>& config,
+                    const IssueOptions& issue, const std::vector<CertificateHolder>& holders,
+                    const std::function<void(const std::filesystem::path&)>& on_written = {});
 // Without `names`, it renews every certificate in the directory.
 Status RenewCertificates(const ClusterDirectoryOptions& options,
                          const std::vector<std::string>& names);

@@ -1,4 +1,4 @@
-"""A container in which systemd runs gateway0 of a cluster with the installed unit.
+"""A container in which systemd runs the installed units, such as that of a cluster's gateway0.
 
 It has its own processes, cgroup and root directory. It shares the network, the test's directory
 and, read-only, the machine's programs. Of systemd's own units it has none.
@@ -22,6 +22,7 @@ GATEWAY_UNIT = "walbd-gateway.service"
 
 _WALBD_ID = 60001
 _QEMU_ID = 60002
+_ETCD_ID = 60003
 _PREFIX = "/opt/walbd"
 _BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
 
@@ -58,35 +59,27 @@ def find_cgroup() -> Path | None:
     return Path(mount_points[0] + Path("/proc/self/cgroup").read_text().split("0::")[1].strip())
 
 
-class Hypervisor:
-    def __init__(self, cluster: Cluster, directory: Path, parent_cgroup: Path) -> None:
-        """Installs walbd. `cluster` is configured, and `directory` contains its directory."""
+class Machine:
+    prefix = Path(_PREFIX)
+
+    def __init__(self, executable: Path, directory: Path, parent_cgroup: Path) -> None:
+        """Installs walbd, and configures nothing."""
         self.root = directory / "hypervisor"
         self._directory = directory
-        self._config_path = cluster.get_config_path()
         self._cgroup = parent_cgroup / directory.name
         self._container: subprocess.Popen[bytes] | None = None
-        run_command("env", f"DESTDIR={self.root}", "cmake", "--install", cluster.executable.parent,
+        run_command("env", f"DESTDIR={self.root}", "cmake", "--install", executable.parent,
                     "--prefix", _PREFIX)
         for name in ("bin", "lib", "lib64", "sbin"):
             (self.root / name).symlink_to(f"usr/{name}")
-        self.write_file("/etc/passwd", f"root:x:0:0::/:\nwalbd:x:{_WALBD_ID}:{_WALBD_ID}::/:\n")
+        users = {"root": 0, "walbd": _WALBD_ID, "walbd-etcd": _ETCD_ID}
+        self.write_file("/etc/passwd",
+                        "".join(f"{name}:x:{uid}:{uid}::/:\n" for name, uid in users.items()))
         self.write_file("/etc/machine-id", uuid.uuid4().hex + "\n")
         self.write_file("/etc/os-release", "ID=debian\n")
         self.change_boot_id()
         for name in ("basic", "sysinit", "shutdown"):
             self.write_unit(f"{name}.target", "[Unit]\nDefaultDependencies=no\n")
-        # The unit mounts its own /proc.
-        self.override_gateway_unit("test", f"""[Service]
-            BindReadOnlyPaths=/boot_id:{_BOOT_ID_PATH}
-            StandardOutput=append:{cluster.directory}/gateway0/log""")
-
-        config = cluster.read_config("gateway0")
-        config["gateway"].update(listen=["unix:/run/walbd/nbd.sock"],
-                                 vhost_user_directory="/var/lib/walbd-vhost-user")
-        shutil.copytree(cluster.directory / "gateway0", self.root / "etc/walbd/gateway")
-        self.write_file("/etc/walbd/gateway/walbd.toml", tomli_w.dumps(config))
-        run_command("chown", "-R", _WALBD_ID, self.root / "etc/walbd/gateway")
 
     def write_file(self, path: str, text: str) -> None:
         target = self.root / path.lstrip("/")
@@ -95,9 +88,6 @@ class Hypervisor:
 
     def write_unit(self, name: str, text: str) -> None:
         self.write_file(f"/etc/systemd/system/{name}", text)
-
-    def override_gateway_unit(self, name: str, text: str) -> None:
-        self.write_unit(f"{GATEWAY_UNIT}.d/{name}.conf", text)
 
     def change_boot_id(self) -> None:
         self.write_file("/boot_id", f"{uuid.uuid4()}\n")
@@ -119,6 +109,42 @@ class Hypervisor:
         self.command_prefix = ["nsenter", f"--target={self._systemd_pid}", "--pid", "--mount",
                                "--cgroup"]
 
+    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return run_command(*self.command_prefix, *arguments, check=check)
+
+    def close(self) -> None:
+        """Kills every process, like a power cut."""
+        if not self._container:
+            return
+        self._container.kill()
+        self._container.wait(TIMEOUT_SECONDS)
+        self._container = None
+        wait_until(lambda: "populated 0" in (self._cgroup / "cgroup.events").read_text(),
+                   "the container's processes have exited")
+        for path, _, _ in os.walk(self._cgroup, topdown=False):
+            os.rmdir(path)
+
+
+class Hypervisor(Machine):
+    def __init__(self, cluster: Cluster, directory: Path, parent_cgroup: Path) -> None:
+        """`cluster` is configured, and `directory` contains its directory."""
+        super().__init__(cluster.executable, directory, parent_cgroup)
+        self._config_path = cluster.get_config_path()
+        # The unit mounts its own /proc.
+        self.override_gateway_unit("test", f"""[Service]
+            BindReadOnlyPaths=/boot_id:{_BOOT_ID_PATH}
+            StandardOutput=append:{cluster.directory}/gateway0/log""")
+
+        config = cluster.read_config("gateway0")
+        config["gateway"].update(listen=["unix:/run/walbd/nbd.sock"],
+                                 vhost_user_directory="/var/lib/walbd-vhost-user")
+        shutil.copytree(cluster.directory / "gateway0", self.root / "etc/walbd/gateway")
+        self.write_file("/etc/walbd/gateway/walbd.toml", tomli_w.dumps(config))
+        run_command("chown", "-R", _WALBD_ID, self.root / "etc/walbd/gateway")
+
+    def override_gateway_unit(self, name: str, text: str) -> None:
+        self.write_unit(f"{GATEWAY_UNIT}.d/{name}.conf", text)
+
     def get_qemu_prefix(self, process_id: int) -> list[str]:
         """Returns a prefix that runs a command in the container as QEMU's user, with this id."""
         # It keeps the machine's mounts until it has set the next id, which /proc/sys needs.
@@ -137,20 +163,5 @@ class Hypervisor:
             "env", f"WALBD_CONFIG={self._config_path}", f"{_PREFIX}/bin/walbd", "volume",
             "attach-args", volume_name, "--front-end", front_end, "--memory", MEMORY_SIZE).stdout)
 
-    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
-        return run_command(*self.command_prefix, *arguments, check=check)
-
     def get_gateway_property(self, name: str) -> str:
         return self.run("systemctl", "show", "--value", "-p", name, GATEWAY_UNIT).stdout.strip()
-
-    def close(self) -> None:
-        """Kills every process, like a power cut."""
-        if not self._container:
-            return
-        self._container.kill()
-        self._container.wait(TIMEOUT_SECONDS)
-        self._container = None
-        wait_until(lambda: "populated 0" in (self._cgroup / "cgroup.events").read_text(),
-                   "the container's processes have exited")
-        for path, _, _ in os.walk(self._cgroup, topdown=False):
-            os.rmdir(path)

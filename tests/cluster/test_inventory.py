@@ -1,0 +1,119 @@
+"""A deployment from an inventory, by `walbd cluster apply` and walbd-setup-machine."""
+
+import contextlib
+import json
+import re
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from harness.hypervisor import Machine, find_cgroup
+from harness.ports import reserve_ports
+from harness.processes import run_command, wait_until
+
+MANUAL_PAGE = Path(__file__).parents[2] / "docs/deployment.md"
+INVENTORY = """etcd = ["localhost"]
+[[machines]]
+hosts = ["store{8..10}"]
+node = { stores = [{ path = "/dev/nvme0n1" }, { path = "/srv/store", size = "1G" }] }
+"""
+
+
+@pytest.fixture
+def apply_inventory(executable, directory):
+    def apply(text, check=True):
+        (directory / "inventory.toml").write_text(text)
+        return run_command(executable, "cluster", "apply", directory / "inventory.toml",
+                           "--dir", directory / "fleet", "--json", check=check)
+
+    return apply
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_inventory_of_the_manual_changes_only_the_edited_machines(apply_inventory, directory):
+    text = re.search(r"```toml\n(.*?)```", MANUAL_PAGE.read_text(), re.S)[1]
+    assert len(json.loads(apply_inventory(text).stdout)["changed_hosts"]) == 3 + 60 + 200
+    machines = directory / "fleet/machines"
+    assert sorted(path.name for path in (machines / "ctl1").iterdir()) == ["controller", "etcd"]
+    assert (machines / "store07/devices").read_text() == "/dev/nvme0n1\n"
+    assert tomllib.loads((machines / "store27/node/walbd.toml").read_text())["node"] == {
+        "name": "node-store27", "rack": "rack1", "metrics_listen": "0.0.0.0:9740",
+        "stores": [{"path": "/dev/nvme0n1", "listen": "[::]:7400", "advertise": "store27:7400"}]}
+    assert "host199" in (machines / "ctl0/controller/certificates.txt").read_text()
+
+    files = read_files(directory / "fleet")
+    assert json.loads(apply_inventory(text).stdout)["changed_hosts"] == []
+    assert read_files(directory / "fleet") == files
+    result = apply_inventory(text.replace("40..59", "40..58").replace("00..19", "00..18")
+                             + '[[machines]]\nhosts = ["store19"]\nnode = { rack = "new" }\n')
+    assert json.loads(result.stdout)["changed_hosts"] == ["store19"]
+    assert "node-store59 stays valid" in result.stderr and not (machines / "store59").exists()
+    assert {path for path, content in read_files(directory / "fleet").items()
+            if content != files[path]} == {directory / "fleet/node-store19/walbd.toml"}
+
+
+@pytest.mark.parametrize("old, new, cause", [
+    ("size =", "sise =", "node.stores.sise: unknown key"),
+    ("8..10", "8..7", "must have 1 to 10000 numbers"),
+    ("store{8..10}", "../store", "../store"),
+    ('"store{8..10}"', '"store8", "store{8..10}"', "store8 has more than one node"),
+    ("node = {", 'node = { name = "one",', "have the name one"),
+    ("node = {", "nodes = {", "need a controller, node or gateway"),
+    ('["localhost"]', '["a", "b"]', "use 3 or 5"),
+])
+def test_bad_inventory_writes_nothing(apply_inventory, directory, old, new, cause):
+    result = apply_inventory(INVENTORY.replace(old, new), check=False)
+    assert result.returncode != 0 and cause in result.stderr, result.stderr
+    assert not (directory / "fleet").exists()
+
+
+def test_inventory_replaces_no_other_configuration(apply_inventory, directory):
+    apply_inventory(INVENTORY)
+    assert "differ" in apply_inventory(INVENTORY.replace("localhost", "other"), check=False).stderr
+    config_path = directory / "fleet/node-store9/walbd.toml"
+    config_path.write_text(config_path.read_text().split("\n", 1)[1])
+    files = read_files(directory / "fleet")
+    result = apply_inventory(INVENTORY.replace("1G", "2G"), check=False)
+    assert "was not written from an inventory" in result.stderr
+    assert read_files(directory / "fleet") == files
+
+
+@pytest.mark.root
+def test_machine_with_every_role_starts_under_systemd(apply_inventory, executable, directory):
+    cgroup = find_cgroup()
+    if not cgroup:
+        pytest.skip("needs a writable cgroup2 file system")
+    with (reserve_ports() as port,
+          contextlib.closing(Machine(executable, directory, cgroup)) as machine):
+        inventory = f"""etcd = ["127.0.0.1:{port}"]
+            [[machines]]
+            hosts = ["127.0.0.1"]
+            controller = {{ api = false }}
+            gateway = {{}}
+            [[machines.node.stores]]
+            path = "/var/lib/walbd/store0.img"
+            size = "1G"
+            journal_size = "16M"
+            listen = "127.0.0.1:{port + 2}"
+            """
+        apply_inventory(inventory)
+        machine.boot()
+        shutil.copytree(directory / "fleet/machines/127.0.0.1", machine.root / "files")
+        setup_command = (machine.prefix / "sbin/walbd-setup-machine", "/files")
+        machine.run(*setup_command)
+        status_command = (executable, "status", "--config", directory / "fleet/walbd.toml")
+        wait_until(lambda: re.search(r"1 of 1 up\nGateways: +1 of 1 up\nController: +controller-",
+                                     run_command(*status_command, check=False).stdout),
+                   "every server is up")
+        assert (machine.root / "var/lib/walbd-etcd/data/member").is_dir()
+        assert machine.run(*setup_command).stdout == ""
+
+        shutil.rmtree(directory / "fleet")
+        apply_inventory(inventory)
+        result = machine.run(setup_command[0], directory / "fleet/machines/127.0.0.1", check=False)
+        assert "belongs to another cluster" in result.stderr
