@@ -36,7 +36,7 @@ One run at 7027e71 took 24.5 minutes, with the optimized build mostly in ccache 
 
 With the simulated sanitizer tests in the background, the new stage `shards` and the tests of shards, pacing and snapshots, 28540e1 took 26.6 minutes, beside another sanitizer run.
 
-Most cores are idle in the second half of `known-issues`, whose two `virsh` tests run one after the other.
+Most cores were idle in the second half of `known-issues`, whose two `virsh` tests ran one after the other. They now run beside the other scripts.
 
 ## What failed
 

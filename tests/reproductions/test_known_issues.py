@@ -45,6 +45,13 @@ EXPECTED_FAILURES = [
 ]
 # Its bug is fixed, and it runs as an ordinary test.
 SLOW_NODE_SCRIPT = "stress/slow_node_delays_writes"
+# Each is a script and its arguments, and is expected to pass. The longest come first.
+PASSING_COMMANDS = [
+    "virsh_migration --front-end vhost-user",
+    "virsh_migration --front-end nbd",
+    # One disk has missed the write of a checksum page before format version 3.
+    "store/lost_page_write_before_switch --control",
+]
 FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
 HAS_KERNEL_SUPPORT = {
     "store/delete_on_full_btrfs": "btrfs" in FILE_SYSTEMS,
@@ -86,9 +93,16 @@ def script_results(request):
     items = [item for item in request.session.items if "script_results" in item.fixturenames]
     names = [item.callspec.params["name"] for item in items]
     pool = ThreadPoolExecutor(options.jobs)
-    yield {name: pool.submit(run_script, name, options.walbd)
+    yield {name: pool.submit(run_script, name.split()[0], options.walbd, *name.split()[1:])
            for name in names if HAS_KERNEL_SUPPORT.get(name, True)}
     pool.shutdown(cancel_futures=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("name", PASSING_COMMANDS)
+def test_script_passes(script_results, name):
+    result = script_results[name].result()
+    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -106,13 +120,6 @@ def test_known_issue(script_results, name):
     if result.returncode == 1 and re.search(r"^(BUG|FAIL)\b", result.stdout, re.MULTILINE):
         raise BugShown(name)
     assert result.returncode == 0, f"{name} exited with {result.returncode} before its verdict"
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_checksum_page_that_one_disk_missed_before_format_version_3_is_repaired(request):
-    result = run_script("store/lost_page_write_before_switch", request.config.option.walbd,
-                        "--control")
-    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
