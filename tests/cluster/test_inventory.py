@@ -14,6 +14,7 @@ from harness.ports import reserve_ports
 from harness.processes import run_command, wait_until
 
 MANUAL_PAGE = Path(__file__).parents[2] / "docs/deployment.md"
+SETUP_PATH = Machine.prefix / "sbin/walbd-setup-machine"
 INVENTORY = """etcd = ["localhost"]
 [[machines]]
 hosts = ["store{8..10}"]
@@ -29,6 +30,15 @@ def apply_inventory(executable, directory):
                            "--dir", directory / "fleet", "--json", check=check)
 
     return apply
+
+
+@pytest.fixture
+def machine(executable, directory):
+    cgroup = find_cgroup()
+    if not cgroup:
+        pytest.skip("needs a writable cgroup2 file system")
+    with contextlib.closing(Machine(executable, directory, cgroup)) as machine:
+        yield machine
 
 
 def read_files(directory):
@@ -84,12 +94,9 @@ def test_inventory_replaces_no_other_configuration(apply_inventory, directory):
 
 
 @pytest.mark.root
-def test_machine_with_every_role_starts_under_systemd(apply_inventory, executable, directory):
-    cgroup = find_cgroup()
-    if not cgroup:
-        pytest.skip("needs a writable cgroup2 file system")
-    with (reserve_ports() as port,
-          contextlib.closing(Machine(executable, directory, cgroup)) as machine):
+def test_machine_with_every_role_starts_under_systemd(apply_inventory, machine, executable,
+                                                      directory):
+    with reserve_ports() as port, contextlib.closing(machine):
         inventory = f"""etcd = ["127.0.0.1:{port}"]
             [[machines]]
             hosts = ["127.0.0.1"]
@@ -104,16 +111,38 @@ def test_machine_with_every_role_starts_under_systemd(apply_inventory, executabl
         apply_inventory(inventory)
         machine.boot()
         shutil.copytree(directory / "fleet/machines/127.0.0.1", machine.root / "files")
-        setup_command = (machine.prefix / "sbin/walbd-setup-machine", "/files")
-        machine.run(*setup_command)
+        machine.run(SETUP_PATH, "/files")
         status_command = (executable, "status", "--config", directory / "fleet/walbd.toml")
         wait_until(lambda: re.search(r"1 of 1 up\nGateways: +1 of 1 up\nController: +controller-",
                                      run_command(*status_command, check=False).stdout),
                    "every server is up")
         assert (machine.root / "var/lib/walbd-etcd/data/member").is_dir()
-        assert machine.run(*setup_command).stdout == ""
+        assert machine.run(SETUP_PATH, "/files").stdout == ""
 
         shutil.rmtree(directory / "fleet")
         apply_inventory(inventory)
-        result = machine.run(setup_command[0], directory / "fleet/machines/127.0.0.1", check=False)
+        result = machine.run(SETUP_PATH, directory / "fleet/machines/127.0.0.1", check=False)
         assert "belongs to another cluster" in result.stderr
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("properties, expected_match", [
+    ("DEVTYPE=disk ID_SERIAL=s1", 'ENV{DEVTYPE}=="disk", ENV{ID_SERIAL}=="s1"'),
+    ("DEVTYPE=partition ID_SERIAL=s1 ID_PART_ENTRY_UUID=u1",
+     'ENV{DEVTYPE}=="partition", ENV{ID_PART_ENTRY_UUID}=="u1"'),
+    ("DEVTYPE=partition ID_SERIAL=s1", None),
+])
+def test_udev_rule_matches_only_the_store(machine, properties, expected_match):
+    """The container has no udev, so a script prints the device's properties."""
+    machine.write_file("/stubs/udevadm", f"#!/bin/sh\nprintf '%s\\n' {properties}\n")
+    (machine.root / "stubs/udevadm").chmod(0o755)
+    machine.write_file("/files/node/walbd.toml", "")
+    machine.write_file("/files/devices", "/dev/store\n")
+    machine.boot()
+    machine.run("mknod", "/dev/store", "b", 0, 0)
+    result = machine.run("env", "PATH=/stubs:/usr/bin", SETUP_PATH, "/files", check=False)
+    rules_path = machine.root / "etc/udev/rules.d/90-walbd-stores.rules"
+    if expected_match:
+        assert rules_path.read_text() == f'SUBSYSTEM=="block", {expected_match}, OWNER="walbd"\n'
+    else:
+        assert "no serial number or UUID" in result.stderr and not rules_path.exists()
