@@ -46,6 +46,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+pkg_check_modules(netlink REQUIRED IMPORTED_TARGET libnl-genl-3.0)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
@@ -86,6 +87,8 @@ walbd_add_component(launcher walbd_config)
 
 walbd_add_component(hypervisor walbd_config PkgConfig::systemd pugixml::pugixml)
 
+walbd_add_component(host_device walbd_config PkgConfig::netlink)
+
 walbd_add_component(api walbd_admin walbd_hypervisor Boost::headers)
 set(openapi_text_source ${PROJECT_BINARY_DIR}/openapi_text.cc)
 file(READ src/api/openapi.json WALBD_OPENAPI_TEXT)
@@ -95,7 +98,7 @@ target_sources(walbd_api PRIVATE ${openapi_text_source})
 
 walbd_add_component(load_generator walbd_gateway nlohmann_json::nlohmann_json)
 
-walbd_add_component(cli walbd_api walbd_hypervisor walbd_launcher walbd_load_generator
+walbd_add_component(cli walbd_api walbd_host_device walbd_launcher walbd_load_generator
                     walbd_metrics CLI11::CLI11 PkgConfig::systemd PkgConfig::zstd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")

@@ -21,6 +21,7 @@ build_packages=(
   libjemalloc-dev
   libnbd-dev
   libnghttp2-dev
+  libnl-genl-3-dev
   libprotozero-dev
   libpugixml-dev
   libroaring-dev

@@ -21,6 +21,8 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);
 // `export-doubtful` and `accept-doubtful`.
 void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume);
 void AddMoveCommand(CommandLine& command_line, CLI::App& volume);
+// `map` and `unmap`.
+void AddMapCommands(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.
 void AddImageCommands(CommandLine& command_line, CLI::App& volume);
 

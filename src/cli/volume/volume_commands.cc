@@ -285,6 +285,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   AddDoubtfulCommands(command_line, volume);
   AddMoveCommand(command_line, volume);
   AddAttachCommand(command_line, volume);
+  AddMapCommands(command_line, volume);
 
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")

@@ -1,0 +1,273 @@
+// `walbd volume map` and `unmap`.
+
+#include <fcntl.h>
+#include <systemd/sd-daemon.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <fstream>
+
+#include "admin/visible_status.h"
+#include "cli/cluster_command.h"
+#include "cli/volume/commands.h"
+#include "config/files.h"
+#include "host_device/device_keeper.h"
+#include "io/address.h"
+#include "io/clock.h"
+
+namespace walbd {
+namespace {
+
+using host_device::KernelDevice;
+using host_device::MappingLock;
+
+constexpr Duration kMapTimeout = 30s;
+// Followed by the host's boot id, so that no later boot has the name of a fenced device.
+constexpr std::string_view kOwnAttachmentPrefix = "map-";
+
+struct MapArguments {
+  std::string name;
+  std::string gateway_name;
+  std::string attachment_name;
+  uint32_t sector_bytes = 512;
+  bool is_read_only = false;
+  bool stays_in_foreground = false;
+  bool is_forced = false;
+};
+
+Result<std::string> MakeOwnAttachmentName() {
+  constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+  std::string boot_id;
+  if (std::ifstream(kBootIdPath) >> boot_id) return std::string(kOwnAttachmentPrefix) + boot_id;
+  return MakeFileError("read", kBootIdPath);
+}
+
+host_device::WaitPredicate MakeMapDeadline() {
+  return [deadline = ReadClock() + kMapTimeout] { return ReadClock() < deadline; };
+}
+
+Result<std::string> FindSocketPath(const GatewayRecord& gateway) {
+  for (const std::string& text : gateway.nbd_addresses) {
+    const Result<Address> address = ParseAddress(text);
+    if (address && address->IsUnix()) return address->unix_path;
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   "gateway '{}' has no Unix socket for NBD; add \"unix:PATH\" to its `listen`",
+                   gateway.name);
+}
+
+// Also ends the attachments that `volume map` made at that gateway before its host rebooted.
+Status CreateOwnAttachment(ClusterClient& client, const VolumeStatus& volume,
+                           const CreateAttachmentCommand& attachment) {
+  const std::string& volume_name = volume.record.layout.name;
+  for (const Holder& holder : volume.ownership.ListHolders()) {
+    if (holder.gateway_name != attachment.gateway_name ||
+        !holder.name.starts_with(kOwnAttachmentPrefix) ||
+        holder.name.size() != attachment.name.size() ||
+        (holder.name == attachment.name && holder.is_read_only == attachment.is_read_only)) {
+      continue;
+    }
+    Status deleted = client.Execute(DeleteAttachmentOperation{volume_name, holder.name});
+    if (!deleted) return deleted;
+  }
+  const Result<VolumeLayout> layout =
+      client.Execute(CreateAttachmentOperation{volume_name, attachment});
+  return layout ? Status() : std::unexpected(layout.error());
+}
+
+struct MapTarget {
+  host_device::ExportAddress address;
+  std::optional<CreateAttachmentCommand> own_attachment;  // Absent with --attachment.
+};
+
+Result<MapTarget> FindMapTarget(ClusterClient& client, const MapArguments& arguments,
+                                const VolumeLayout& layout) {
+  const Result<GatewayRecord> gateway = client.FindGateway(arguments.gateway_name, layout);
+  if (!gateway) return std::unexpected(gateway.error());
+  const Result<std::string> socket_path = FindSocketPath(*gateway);
+  if (!socket_path) return std::unexpected(socket_path.error());
+  const bool is_own = arguments.attachment_name.empty();
+  const Result<std::string> name = is_own ? MakeOwnAttachmentName() : arguments.attachment_name;
+  if (!name) return std::unexpected(name.error());
+  const bool is_read_only = arguments.is_read_only || layout.settings.is_read_only;
+  const ExportName export_name{
+      .volume_name = layout.name,
+      .access = is_read_only ? ExportAccess::kReadOnly : ExportAccess::kReadWrite,
+      .volume_id = layout.volume_id,
+      .attachment_name = *name};
+  MapTarget target{{*socket_path, export_name.Format()}};
+  if (is_own) target.own_attachment = {*name, gateway->name, is_read_only};
+  return target;
+}
+
+// Sets `socket` to the device's connection.
+Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arguments,
+                                  const VolumeStatus& volume, const MapTarget& target,
+                                  FileDescriptor& socket) {
+  if (target.own_attachment) {
+    const Status created = CreateOwnAttachment(client, volume, *target.own_attachment);
+    if (!created) return std::unexpected(created.error());
+  }
+  Result<host_device::NbdConnection> connection =
+      host_device::OpenExport(target.address, MakeMapDeadline());
+  Result<KernelDevice> device =
+      connection
+          ? KernelDevice::Create(target.address.export_name, *connection, arguments.sector_bytes)
+          : std::unexpected(connection.error());
+  if (device) {
+    socket = std::move(connection->socket);
+  } else if (target.own_attachment && !client.Execute(DeleteAttachmentOperation{
+                                          arguments.name, target.own_attachment->name})) {
+    device.error().message +=
+        fmt::format("; run `walbd volume unmap {}` to end its attachment", arguments.name);
+  }
+  return device;
+}
+
+// An existing device never gets a new attachment. It may have been fenced, and its cache outdated.
+Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
+                     const VolumeStatus& volume) {
+  const std::string& name = volume.record.layout.name;
+  const ExportName export_name = ExportName::Parse(device.export_name).value_or(ExportName());
+  if (device.export_name != target.address.export_name) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} already has the export {}; run `walbd volume unmap {}` first",
+                     device.GetPath(), device.export_name, name);
+  }
+  if (volume.health != Health::kUnavailable &&
+      std::ranges::count(volume.ownership.ListHolders(), export_name.attachment_name,
+                         &Holder::name) == 0) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} has lost volume {}; run `walbd volume unmap {} --force`", device.GetPath(),
+                     name, name);
+  }
+  return device.Grow(volume.record.layout.size_bytes);
+}
+
+// Returns nothing if another process keeps the device connected.
+Result<std::optional<host_device::Mapping>> MapVolume(const Config& config,
+                                                      const MapArguments& arguments) {
+  if (Status loaded = host_device::CheckDriverIsLoaded(); !loaded)
+    return std::unexpected(loaded.error());
+  if (!config.gateway && arguments.gateway_name.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} has no [gateway] section; name this host's gateway with --gateway",
+                     config.path.string());
+  }
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return std::unexpected(client.error());
+  Result<MappingLock> lock = MappingLock::Open(arguments.name);
+  if (!lock) return std::unexpected(lock.error());
+  const bool has_lock = lock->TryAcquire();
+  const Result<VolumeStatus> volume = (*client)->Run(GetVisibleVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  const Result<MapTarget> target = FindMapTarget(**client, arguments, volume->record.layout);
+  if (!target) return std::unexpected(target.error());
+  FileDescriptor socket;
+  Result<KernelDevice> device = MakeError(
+      ErrorCode::kConflict, "another command is mapping or unmapping volume {}", arguments.name);
+  if (const std::optional<KernelDevice> existing = KernelDevice::Find(arguments.name)) {
+    const Status refreshed = RefreshDevice(*existing, *target, *volume);
+    device = refreshed ? Result<KernelDevice>(*existing) : std::unexpected(refreshed.error());
+  } else if (has_lock) {
+    device = CreateDevice(**client, arguments, *volume, *target, socket);
+  }
+  if (!device)
+    return std::unexpected((*client)->AddRoleHint(std::unexpected(device.error())).error());
+  PrintResult({{"device", device->GetPath()},
+               {"export_name", device->export_name},
+               {"size_bytes", device->ReadSize()}},
+              device->GetPath() + "\n");
+  std::fflush(GetResultStream());
+  if (!has_lock) return std::nullopt;
+  return host_device::Mapping{*device, target->address.socket_path, std::move(socket),
+                              std::move(*lock)};
+}
+
+Status RunMap(const Config& config, const MapArguments& arguments) {
+  Result<std::optional<host_device::Mapping>> result = MapVolume(config, arguments);
+  if (!result) return std::unexpected(result.error());
+  std::optional<host_device::Mapping>& mapping = *result;
+  if (!mapping) return {};
+  if (!arguments.stays_in_foreground) return host_device::StartKeeperProcess(std::move(*mapping));
+  sd_notify(/*unset_environment=*/0, "READY=1");
+  host_device::KeepDeviceConnected(std::move(*mapping));
+  return {};
+}
+
+// The descriptor keeps others from mounting the device.
+Result<FileDescriptor> ClaimAndFlush(const KernelDevice& device) {
+  FileDescriptor file(::open(device.GetPath().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+  if (!file.IsValid() && errno == EBUSY) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "{} is mounted or in use; --force fails its I/O, and loses what is not written yet",
+        device.GetPath());
+  }
+  if (!file.IsValid() || ::fsync(file.Get()) != 0) return MakeFileError("flush", device.GetPath());
+  return file;
+}
+
+// Only the record can tell whether an interrupted `map` or `unmap` has left one.
+Status DeleteOwnAttachment(const Config& config, const std::string& volume_name,
+                           const std::string& attachment_name) {
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return std::unexpected(client.error());
+  const Result<VolumeStatus> volume = (*client)->Run(GetVolumeStatus, volume_name);
+  if (!volume)
+    return volume.error().code == ErrorCode::kNotFound ? Status() : std::unexpected(volume.error());
+  if (volume->health != Health::kUnavailable &&
+      std::ranges::count(volume->ownership.ListHolders(), attachment_name, &Holder::name) == 0)
+    return {};
+  return (*client)->AddRoleHint(
+      (*client)->Execute(DeleteAttachmentOperation{volume_name, attachment_name}));
+}
+
+Status RunUnmap(const Config& config, const MapArguments& arguments) {
+  const Result<std::string> own_name = MakeOwnAttachmentName();
+  if (!own_name) return std::unexpected(own_name.error());
+  const Result<MappingLock> lock = MappingLock::Open(arguments.name);
+  if (!lock) return std::unexpected(lock.error());
+  std::optional<KernelDevice> device = KernelDevice::Find(arguments.name);
+  Result<FileDescriptor> claim;
+  if (device && !arguments.is_forced) claim = ClaimAndFlush(*device);
+  if (!claim) return std::unexpected(claim.error());
+  Status status = lock->AcquireFromHolder();
+  device = KernelDevice::Find(arguments.name);
+  if (status && device) status = device->Disconnect();
+  claim = FileDescriptor();
+  if (status && (!device || device->export_name.ends_with(":" + *own_name))) {
+    status = DeleteOwnAttachment(config, arguments.name, *own_name);
+  }
+  if (!status) return status;
+  PrintResult({{"name", arguments.name}}, fmt::format("Volume {} is not mapped\n", arguments.name));
+  return {};
+}
+
+}  // namespace
+
+void AddMapCommands(CommandLine& command_line, CLI::App& volume) {
+  auto arguments = std::make_shared<MapArguments>();
+  CLI::App& map = *volume.add_subcommand("map", "Make a volume a block device of this host");
+  CLI::App& unmap = *volume.add_subcommand("unmap", "Remove a volume's block device");
+  command_line.SetConfiguredAction(
+      map, [arguments](const Config& config) { return RunMap(config, *arguments); });
+  command_line.SetConfiguredAction(
+      unmap, [arguments](const Config& config) { return RunUnmap(config, *arguments); });
+  for (CLI::App* command : {&map, &unmap}) AddVolumeName(*command, arguments->name);
+  map.add_option("--gateway", arguments->gateway_name,
+                 "This host's gateway (default: the configuration's own)")
+      ->type_name("GATEWAY");
+  AddNameOption(map, "--attachment", arguments->attachment_name, "attachment",
+                "Use this existing attachment, instead of creating one");
+  map.add_flag("--read-only", arguments->is_read_only, "Share the volume with other readers");
+  map.add_option("--sector-size", arguments->sector_bytes, "Logical sector size in bytes")
+      ->check(CLI::IsMember({512U, 4096U}))
+      ->capture_default_str();
+  map.add_flag("--foreground", arguments->stays_in_foreground,
+               "Keep the device connected from this process, until it is unmapped");
+  unmap.add_flag("--force", arguments->is_forced,
+                 "Also if it is mounted or cannot be flushed. Its I/O fails");
+}
+
+}  // namespace walbd
