@@ -45,7 +45,30 @@ stalls of three restarts were 200 to 320 ms, so **the target of 100 ms is missed
 | Look up and attach 200 volumes, with 24 handshakes | 36 to 156 |
 
 Each volume's first write then commits a new version, which is one more epoch. Only a second process that is ready before the first one
-stops can hide the second and third rows. It would also have to open its store connections ahead.
+stops can hide the second and third rows.
+
+## The connections to the stores
+
+With shards, the same gateway had 120 store connections, and their handshakes took 200 to 250 ms. On 600 nodes it would have about 600.
+
+| Option | Result |
+|---|---|
+| TLS session tickets | Not built. A resumed handshake still costs two round trips, and a ticket must honor revocations. |
+| The checking child opens the connections | Not built. It suits a new certificate too, but needs a second protocol, to pass descriptors to its parent. |
+| **Pass the idle connections, with their traffic secrets and record counts** | Chosen. walbd has its own record layer, so that state is 80 bytes. It crosses the exec in an anonymous file. |
+
+Each volume returns to the loop that has its connections. A connection that still has a session is closed, because the store holds that session's claim for as long as
+the connection lasts. All are closed if the format version differs, which each has stated in its `Hello`, or the certificate or CA file: a restart is how an operator ends
+the connections of a replaced CA.
+
+Three restarts each, with eight shards a store, on ten cores of a VM whose other cores were compiling. The third of each ran under `perf`.
+
+| | Longest stall, ms | Attach of 200 volumes, ms |
+|---|--:|--:|
+| New connections | 402, 438, 604 | 213, 255, 310 |
+| Passed connections | 152, 151, 276 | 71, 71, 131 |
+
+The rest is the exec and the start (38 to 48 ms), the lookups and three round trips of each attach, and the first write's epoch.
 
 ## Two other waits
 

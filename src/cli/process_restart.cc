@@ -22,7 +22,7 @@
 namespace walbd {
 namespace {
 
-// Its value is the number of a file descriptor from WriteSavedConnections.
+// Its value is the number of a file descriptor from WriteSavedGateway.
 constexpr const char* kSavedConnectionsVariable = "WALBD_SAVED_CONNECTIONS";
 constexpr Duration kExecutableCheckTimeout = 10s;
 constexpr Duration kExecutableCheckPollInterval = 5ms;
@@ -59,7 +59,7 @@ std::vector<int> ListDescriptorsWithoutCloseOnExec() {
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread uses the environment yet.
-Result<std::optional<std::vector<SavedConnection>>> TakeSavedConnections() {
+Result<std::optional<SavedGateway>> TakeSavedGateway() {
   const char* value = std::getenv(kSavedConnectionsVariable);
   if (value == nullptr) return std::nullopt;
   int descriptor = -1;
@@ -68,7 +68,7 @@ Result<std::optional<std::vector<SavedConnection>>> TakeSavedConnections() {
                      kSavedConnectionsVariable, value);
   }
   ::unsetenv(kSavedConnectionsVariable);
-  return ReadSavedConnections(FileDescriptor(descriptor));
+  return ReadSavedGateway(FileDescriptor(descriptor));
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
@@ -101,13 +101,12 @@ Task<Status> CheckNextExecutable(UringLoop& loop) {
   co_return MakeError(ErrorCode::kInvalidArgument, "{} has failed", command);
 }
 
-Error ExecuteNextExecutable(std::span<const SavedConnection> connections,
-                            std::span<const int> launcher_descriptors) {
+Error ExecuteNextExecutable(const SavedGateway& saved, std::span<const int> launcher_descriptors) {
   std::vector<std::string> arguments = ReadOwnArguments();
   // Libraries open some descriptors without the flag. Linux has this call since 5.11.
   ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
   for (const int descriptor : launcher_descriptors) ::fcntl(descriptor, F_SETFD, 0);
-  const Result<FileDescriptor> file = WriteSavedConnections(connections);
+  const Result<FileDescriptor> file = WriteSavedGateway(saved);
   if (!file) return file.error();
   std::vector<std::string> variables = {
       fmt::format("{}={}", kSavedConnectionsVariable, file->Get())};
@@ -120,9 +119,9 @@ Error ExecuteNextExecutable(std::span<const SavedConnection> connections,
 }
 
 Result<InheritedState> TakeInheritedState() {
-  auto saved_connections = TakeSavedConnections();  // It sets FD_CLOEXEC on their descriptors.
-  if (!saved_connections) return std::unexpected(std::move(saved_connections.error()));
-  return InheritedState{std::move(*saved_connections), ListDescriptorsWithoutCloseOnExec()};
+  auto saved_gateway = TakeSavedGateway();  // It sets FD_CLOEXEC on their descriptors.
+  if (!saved_gateway) return std::unexpected(std::move(saved_gateway.error()));
+  return InheritedState{std::move(*saved_gateway), ListDescriptorsWithoutCloseOnExec()};
 }
 
 }  // namespace walbd

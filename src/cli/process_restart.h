@@ -21,7 +21,7 @@ Task<Status> CheckNextExecutable(UringLoop& loop);
 // What an executable has received through the exec that started it.
 struct InheritedState {
   // Absent unless ExecuteNextExecutable has started it.
-  std::optional<std::vector<SavedConnection>> saved_connections;
+  std::optional<SavedGateway> saved_gateway;
   // The other open file descriptors. They belong to the process's launcher, and may hold its locks.
   std::vector<int> launcher_descriptors;
 };
@@ -30,8 +30,7 @@ struct InheritedState {
 Result<InheritedState> TakeInheritedState();
 
 // Closes every file descriptor above the standard streams, except `launcher_descriptors` and those
-// of `connections`. Returns only if it fails.
-Error ExecuteNextExecutable(std::span<const SavedConnection> connections,
-                            std::span<const int> launcher_descriptors);
+// of `saved`. Returns only if it fails.
+Error ExecuteNextExecutable(const SavedGateway& saved, std::span<const int> launcher_descriptors);
 
 }  // namespace walbd

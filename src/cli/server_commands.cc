@@ -6,11 +6,13 @@
 #include <optional>
 
 #include "api/api_service.h"
+#include "base/checksum.h"
 #include "cli/access_agents.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/process_restart.h"
 #include "cli/server.h"
+#include "config/files.h"
 #include "io/file_device.h"
 #include "metadata/access_policy.h"
 #include "metadata/format_status.h"
@@ -40,6 +42,13 @@ class NodeService final : public Service {
   TaskGroup tasks_;
 };
 
+std::string ComputeCredentialsDigest(const tls::CredentialOptions& options) {
+  const std::string text = ReadTextFile(options.ca_file).value_or("") +
+                           ReadTextFile(options.certificate_file).value_or("");
+  const Hash128 hash = ComputeHash128({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+  return fmt::format("{:016x}{:016x} {}", hash.high, hash.low, options.encrypts_local_connections);
+}
+
 class GatewayService final : public Service {
  public:
   GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series,
@@ -59,7 +68,7 @@ class GatewayService final : public Service {
     if (!admitted) co_return admitted;
     Task<Result<std::unique_ptr<Gateway>>> starting =
         Gateway::Start(client_.GetLoop(), client_.GetAccess().metadata, options_,
-                       std::move(inherited_.saved_connections));
+                       std::move(inherited_.saved_gateway));
     Result<std::unique_ptr<Gateway>> gateway = co_await std::move(starting);
     if (!gateway) co_return std::unexpected(gateway.error());
     gateway_ = std::move(*gateway);
@@ -79,8 +88,8 @@ class GatewayService final : public Service {
       co_return Status();
     }
     spdlog::info("gateway {}: restarting", options_.name);
-    const std::vector<SavedConnection> connections = co_await gateway_->SaveConnections();
-    co_return std::unexpected(ExecuteNextExecutable(connections, inherited_.launcher_descriptors));
+    const SavedGateway saved = co_await gateway_->SaveConnections();
+    co_return std::unexpected(ExecuteNextExecutable(saved, inherited_.launcher_descriptors));
   }
 
   void AddMetrics(LoopSampler& sampler) const override {
@@ -217,9 +226,11 @@ Status RunGateway(const Config& config, bool only_checks) {
   if (only_checks) return CheckGateway(config, *config.gateway);
   Result<InheritedState> inherited = TakeInheritedState();
   if (!inherited) return std::unexpected(inherited.error());
+  GatewayOptions options = *config.gateway;
+  options.credentials_digest = ComputeCredentialsDigest(config.credentials);
   return RunServer(Role::kGateway, config.gateway->name, config, config.metrics.gateway_address,
                    [&](ClusterClient& client) {
-                     return std::make_unique<GatewayService>(client, *config.gateway,
+                     return std::make_unique<GatewayService>(client, options,
                                                              config.metrics.exports_volume_series,
                                                              std::move(*inherited));
                    });

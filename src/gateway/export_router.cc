@@ -315,6 +315,19 @@ Task<std::optional<GuestState>> ExportRouter::SaveGuest(std::string volume_name,
       [](Export& volume_export, auto done) { done(volume_export.SaveGuest()); });
 }
 
+std::vector<std::vector<uint64_t>> ExportRouter::ListVolumeIdsByWorker() const {
+  std::vector<std::vector<uint64_t>> volume_ids(workers_.size());
+  for (const auto& [key, route] : routes_) {
+    volume_ids[route.worker_index].push_back(key.second.volume_id);
+  }
+  return volume_ids;
+}
+
+void ExportRouter::ReserveWorker(size_t worker_index, std::span<const uint64_t> volume_ids) {
+  WALBD_CHECK(worker_index < workers_.size());
+  for (const uint64_t volume_id : volume_ids) reserved_worker_indexes_[volume_id] = worker_index;
+}
+
 Task<> ExportRouter::CloseExports() {
   for (ExportWorker* worker : workers_) {
     worker->Post([](ExportTable& table) { table.CloseConnections(); });
@@ -407,7 +420,9 @@ ExportRouter::Route& ExportRouter::AddRoute(const RouteKey& key, const VolumeLay
   const auto [position, is_new] = routes_.try_emplace(key);
   Route& route = position->second;
   if (is_new) {
-    route.worker_index = std::ranges::min_element(route_counts_) - route_counts_.begin();
+    const auto reserved = reserved_worker_indexes_.extract(layout.volume_id);
+    route.worker_index = reserved ? reserved.mapped()
+                                  : std::ranges::min_element(route_counts_) - route_counts_.begin();
     ++route_counts_[route.worker_index];
   }
   route.layout = layout;

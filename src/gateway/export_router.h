@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -74,6 +75,11 @@ class ExportRouter final : public ExportProvider {
   // Makes each attach pass `gate`, which outlives the router.
   void SetCatalogGate(CatalogGate& gate) { gate_ = &gate; }
 
+  // The volumes that have a session.
+  std::vector<std::vector<uint64_t>> ListVolumeIdsByWorker() const;
+  // Assigns the next session of each volume to that worker, which has connections to its stores.
+  void ReserveWorker(size_t worker_index, std::span<const uint64_t> volume_ids);
+
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
   Task<> CloseExports();
@@ -125,7 +131,8 @@ class ExportRouter final : public ExportProvider {
   AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;
   const std::string confined_name_;
-  std::vector<size_t> route_counts_;  // By worker index.
+  std::vector<size_t> route_counts_;                           // By worker index.
+  absl::btree_map<uint64_t, size_t> reserved_worker_indexes_;  // By volume id.
   absl::btree_map<RouteKey, Route> routes_;
   absl::btree_set<SessionKey> refreshing_keys_;
   // Shared with the exports, which may outlive the router.

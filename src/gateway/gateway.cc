@@ -28,6 +28,7 @@
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 namespace {
@@ -101,7 +102,7 @@ class ThreadedGateway final : public Gateway {
   explicit ThreadedGateway(uint64_t memory_limit_bytes) : memory_budget_(memory_limit_bytes) {}
 
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options,
-                          std::optional<std::vector<SavedConnection>> saved_connections) {
+                          std::optional<SavedGateway> saved_gateway) {
     const auto read_cluster_id = [&] { return WaitForClusterId(loop, store); };
     const Result<uint64_t> cluster_id = co_await RetryWhileDenied(loop, read_cluster_id);
     if (!cluster_id) co_return std::unexpected(cluster_id.error());
@@ -110,10 +111,14 @@ class ThreadedGateway final : public Gateway {
     }
     processes_ = ProcessMonitor::Create(loop);
     if (Status started = StartWorkers(loop, options, *cluster_id); !started) co_return started;
+    saved_.store_connection_settings =
+        fmt::format("{} {} {} {} {} {}", kWireVersion, kFormatVersion, *cluster_id, workers_.size(),
+                    options.connection_per_volume, options.credentials_digest);
     std::vector<ExportWorker*> workers;
     workers.reserve(workers_.size());
     for (const auto& worker : workers_) workers.push_back(worker.get());
     router_.emplace(loop, store, workers, options.is_confined ? options.name : "");
+    if (saved_gateway) ResumeStoreConnections(*saved_gateway);
     record_ = {.name = options.name,
                .nbd_addresses = options.nbd_addresses,
                .vhost_user_directory = options.vhost_user_directory,
@@ -125,7 +130,7 @@ class ThreadedGateway final : public Gateway {
     if (!claimed) co_return claimed;
     ProcessStart start = processes_->GetGatewayStart();
     // The previous executable may have served VMs that are younger than this process.
-    if (saved_connections) start.ticks = ReadTicksSinceBoot();
+    if (saved_gateway) start.ticks = ReadTicksSinceBoot();
     if (Status started = StartRegistry(loop, options, *cluster_id, start); !started) {
       co_return started;
     }
@@ -143,7 +148,7 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
-    if (saved_connections) ResumeConnections(std::move(*saved_connections));
+    if (saved_gateway) ResumeConnections(std::move(saved_gateway->connections));
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
       stalled_sessions_ = std::move(volumes);
@@ -154,20 +159,30 @@ class ThreadedGateway final : public Gateway {
     co_return Status();
   }
 
-  Task<std::vector<SavedConnection>> SaveConnections() override {
-    if (vhost_user_server_) saved_connections_ = vhost_user_server_->SaveDevices();
+  Task<SavedGateway> SaveConnections() override {
+    if (vhost_user_server_) saved_.connections = vhost_user_server_->SaveDevices();
     StopAccepting();
+    std::vector<std::vector<uint64_t>> volume_ids = router_->ListVolumeIdsByWorker();
     for (const auto& worker : workers_) {
       worker->Post([this, &worker = *worker](ExportTable& table) {
         table.SaveConnections([this, &worker](SavedConnection saved) {
           worker.PostToRouter([this, saved = std::move(saved)]() mutable {
-            saved_connections_.push_back(std::move(saved));
+            saved_.connections.push_back(std::move(saved));
           });
         });
       });
     }
     co_await router_->WaitUntilSessionsEnd(kSaveTimeout);
-    co_return std::exchange(saved_connections_, {});
+    std::vector<Future<SavedWorker>> saved_workers(workers_.size());
+    for (size_t index = 0; index < workers_.size(); ++index) {
+      workers_[index]->SaveStoreConnections(saved_workers[index].MakeCallback());
+    }
+    for (size_t index = 0; index < workers_.size(); ++index) {
+      SavedWorker worker = co_await saved_workers[index];
+      worker.volume_ids = std::move(volume_ids[index]);
+      saved_.workers.push_back(std::move(worker));
+    }
+    co_return std::exchange(saved_, {});
   }
 
   Task<> Stop() override {
@@ -183,6 +198,19 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
+  void ResumeStoreConnections(SavedGateway& saved) {
+    std::vector<SavedWorker> workers = std::move(saved.workers);
+    if (saved.store_connection_settings != saved_.store_connection_settings) {
+      spdlog::info(
+          "the release, certificates or settings have changed: reconnecting to the stores");
+      return;
+    }
+    for (size_t index = 0; index < workers.size(); ++index) {
+      router_->ReserveWorker(index, workers[index].volume_ids);
+      workers_.at(index)->ResumeStoreConnections(std::move(workers[index]));
+    }
+  }
+
   void ResumeConnections(std::vector<SavedConnection> connections) {
     spdlog::info("gateway {}: resuming {} connections", record_.name, connections.size());
     for (SavedConnection& saved : connections) {
@@ -337,7 +365,7 @@ class ThreadedGateway final : public Gateway {
   std::optional<Registration> registration_;
   std::optional<StallMonitor> stall_monitor_;
   std::vector<StalledVolume> stalled_sessions_;
-  std::vector<SavedConnection> saved_connections_;  // While SaveConnections runs.
+  SavedGateway saved_;  // While SaveConnections runs.
   TaskGroup report_task_;
 };
 
@@ -358,14 +386,15 @@ Status ValidateGatewayOptions(const GatewayOptions& options) {
   return {};
 }
 
-Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(
-    UringLoop& loop, KeyValueStore& key_value_store, GatewayOptions options,
-    std::optional<std::vector<SavedConnection>> saved_connections) {
+Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(UringLoop& loop,
+                                                      KeyValueStore& key_value_store,
+                                                      GatewayOptions options,
+                                                      std::optional<SavedGateway> saved_gateway) {
   Status status = ValidateGatewayOptions(options);
   if (!status) co_return std::unexpected(std::move(status.error()));
   auto gateway = std::make_unique<ThreadedGateway>(options.memory_limit_bytes);
   status = co_await gateway->Initialize(loop, key_value_store, std::move(options),
-                                        std::move(saved_connections));
+                                        std::move(saved_gateway));
   if (!status) co_return std::unexpected(std::move(status.error()));
   co_return std::move(gateway);
 }

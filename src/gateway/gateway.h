@@ -28,6 +28,8 @@ struct GatewayOptions {
   std::string state_directory = ".";    // Holds the files of gateway/process_file.h.
   bool is_confined = false;             // The gateway's certificate permits only granted volumes.
   std::string legacy_certificate_name;  // See GatewayRecord.
+  // Differs if the certificate, the authorities or the encryption of local connections do.
+  std::string credentials_digest;
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
   uint64_t memory_limit_bytes = MemoryBudget::kDefaultLimitBytes;
   // No two volumes share a connection to a store, as if each were on its own host.
@@ -42,10 +44,10 @@ class Gateway {
  public:
   // Listens on `options.nbd_addresses` and registers the gateway. `key_value_store` belongs to
   // `loop`, and both outlive the gateway. It waits for as long as the store is unavailable.
-  // `saved_connections` is the result of SaveConnections if the process has restarted in place.
+  // `saved_gateway` is the result of SaveConnections if the process has restarted in place.
   static Task<Result<std::unique_ptr<Gateway>>> Start(
       UringLoop& loop, KeyValueStore& key_value_store, GatewayOptions options,
-      std::optional<std::vector<SavedConnection>> saved_connections = std::nullopt);
+      std::optional<SavedGateway> saved_gateway = std::nullopt);
 
   // Closes all connections at once, releases all volumes and joins the threads. No acknowledged
   // write is lost, so Stop is optional.
@@ -54,9 +56,10 @@ class Gateway {
   // Stops listening, closes the connections, and releases each volume when its outstanding
   // requests have completed or a bounded time has passed.
   virtual Task<> Stop() = 0;
-  // Stops listening and taking requests, and returns the connections whose requests complete within
-  // a bounded time. Only Stop or the replacement of the executable may follow.
-  virtual Task<std::vector<SavedConnection>> SaveConnections() = 0;
+  // Stops listening and taking requests, and returns the clients' connections whose requests
+  // complete within a bounded time, and the idle connections to the stores. Only Stop or the
+  // replacement of the executable may follow.
+  virtual Task<SavedGateway> SaveConnections() = 0;
 
   virtual const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const = 0;
 };

@@ -1,7 +1,13 @@
 #include "gateway/loop_worker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 #include <utility>
+#include <vector>
+
+#include "base/codec.h"
+#include "gateway/saved_store_client.h"
 
 namespace walbd {
 
@@ -14,16 +20,46 @@ Result<std::unique_ptr<LoopWorker>> LoopWorker::Create(UringLoop& router_loop,
 
 LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
                        const Options& options)
-    : router_loop_(router_loop),
+    : options_(options),
+      router_loop_(router_loop),
       loop_(std::move(loop)),
       table_(*loop_, options.memory_budget, [this, options](WriterOptions writer_options) {
         writer_options.owner_name = options.owner_name;
         writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
         const uint64_t key = options.connection_per_volume ? writer_options.layout.volume_id : 0;
-        StoreClient& client = clients_.try_emplace(key, *loop_, options.cluster_id).first->second;
-        client.SetWitnessStorage(options.witness_storage);
-        return Writer::Create(client, std::move(writer_options));
+        return Writer::Create(GetStoreClient(key), std::move(writer_options));
       }) {}
+
+StoreClient& LoopWorker::GetStoreClient(uint64_t key) {
+  StoreClient& client = clients_.try_emplace(key, *loop_, options_.cluster_id).first->second;
+  client.SetWitnessStorage(options_.witness_storage);
+  return client;
+}
+
+void LoopWorker::SaveStoreConnections(Callback<SavedWorker> done) {
+  loop_->Post([this, done = std::move(done)]() mutable {
+    SavedWorker saved;
+    std::vector<SavedStoreClient> clients;
+    clients.reserve(clients_.size());
+    for (auto& [key, client] : clients_) {
+      clients.push_back(SaveStoreClient(*loop_, client, key, saved.descriptors));
+    }
+    saved.store_clients = Encode(clients);
+    PostToRouter(
+        [done = std::move(done), saved = std::move(saved)]() mutable { done(std::move(saved)); });
+  });
+}
+
+void LoopWorker::ResumeStoreConnections(SavedWorker saved) {
+  loop_->Post([this, saved = std::move(saved)]() mutable {
+    std::vector<SavedStoreClient> clients;
+    if (!Decode(saved.store_clients, clients))
+      return spdlog::warn("the saved connections to the stores are malformed");
+    for (SavedStoreClient& client : clients) {
+      ResumeStoreClient(*loop_, client, saved.descriptors, GetStoreClient(client.key));
+    }
+  });
+}
 
 void LoopWorker::Post(Callback<ExportTable&> function) {
   loop_->Post([this, function = std::move(function)]() mutable { function(table_); });

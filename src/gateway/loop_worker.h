@@ -7,6 +7,7 @@
 
 #include "gateway/export_worker.h"
 #include "gateway/process_monitor.h"
+#include "gateway/saved_connection.h"
 #include "io/uring_loop.h"
 #include "protocol/store_client.h"
 
@@ -32,6 +33,11 @@ class LoopWorker final : public ExportWorker {
   // For functions that run on the loop.
   const ExportTable& GetTable() const { return table_; }
 
+  // Both are called on the router's thread, where `done` runs too. The first takes the connections
+  // that no session uses, and the second precedes the first session.
+  void SaveStoreConnections(Callback<SavedWorker> done);
+  void ResumeStoreConnections(SavedWorker saved);
+
   void Post(Callback<ExportTable&> function) override;
   void PostWithStream(std::unique_ptr<Stream> stream,
                       Callback<ExportTable&, std::unique_ptr<Stream>> function) override;
@@ -40,6 +46,9 @@ class LoopWorker final : public ExportWorker {
  private:
   LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop, const Options& options);
 
+  StoreClient& GetStoreClient(uint64_t key);
+
+  const Options options_;
   UringLoop& router_loop_;
   std::unique_ptr<UringLoop> loop_;
   // By volume id with `connection_per_volume`, and otherwise one with the key 0. A client outlives

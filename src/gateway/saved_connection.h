@@ -1,6 +1,6 @@
 #pragma once
 
-// A gateway that restarts in place passes its client connections to its next executable
+// A gateway that restarts in place passes its connections to its next executable
 // (journal/gateway-restart.md). That may be a later release, so these structs only gain extensions.
 
 #include <cstdint>
@@ -39,11 +39,31 @@ struct SavedConnection {
   }
 };
 
-// Returns a file in memory that describes `connections`. It and their descriptors stay open across
-// an exec.
-Result<FileDescriptor> WriteSavedConnections(std::span<const SavedConnection> connections);
+// One I/O loop's connections to the stores. They spare the next executable a TLS handshake each.
+struct SavedWorker {
+  std::vector<uint64_t> volume_ids;         // Of the sessions that used them.
+  std::vector<uint8_t> store_clients;       // LoopWorker encodes it.
+  std::vector<FileDescriptor> descriptors;  // The sockets that `store_clients` describes.
 
-// Takes the descriptors that `file`, a result of WriteSavedConnections, lists.
-Result<std::vector<SavedConnection>> ReadSavedConnections(const FileDescriptor& file);
+  static void VisitFields(auto& self, auto& visit) { visit(self.volume_ids, self.store_clients); }
+};
+
+struct SavedGateway {
+  std::vector<SavedConnection> connections;
+  std::vector<SavedWorker> workers;
+  // Everything that the connections of `workers` depend on. They are closed if it has changed.
+  std::string store_connection_settings;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.connections, self.workers, self.store_connection_settings);
+  }
+};
+
+// Returns a file in memory that describes `saved`. It and the descriptors of `saved` stay open
+// across an exec.
+Result<FileDescriptor> WriteSavedGateway(const SavedGateway& saved);
+
+// Takes the descriptors that `file`, a result of WriteSavedGateway, lists.
+Result<SavedGateway> ReadSavedGateway(const FileDescriptor& file);
 
 }  // namespace walbd

@@ -45,6 +45,11 @@ class Channel : private StreamHandler {
   }
   void Send(uint64_t tag, const Message& message);
 
+  // For a stream on which an earlier channel has sent Hello.
+  void BecomeClient();
+  // Returns the stream, or null if the channel has failed. Only the destructor may follow.
+  std::unique_ptr<Stream> ReleaseStream() { return error_ ? nullptr : std::move(stream_); }
+
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
   // Returns when a payload, or a part of a frame, last arrived.
   TimePoint GetTransferTime() const { return transfer_time_; }
@@ -65,7 +70,6 @@ class Channel : private StreamHandler {
   std::optional<FrameHeader> ParseHeader(ByteSpan bytes);
   Consumption DeliverFrames(const Buffer& data);
   void OnClosed(const Error& error) override;
-  void BecomeClient();
   void OnHeartbeatTimer();
   void StartHeartbeatTimer(int64_t slot_count);
 

@@ -34,18 +34,18 @@ std::unique_ptr<Stream> ConnectToStore(EventLoop& loop, const std::string& addre
 // unused.
 class StoreLink : private Channel::Handler {
  public:
-  StoreLink(StoreClient& client, StoreAddress store, uint8_t shard_index)
+  StoreLink(StoreClient& client, StoreAddress store, uint8_t shard_index,
+            std::unique_ptr<Stream> stream)
       : client_(client),
         store_(std::move(store)),
         shard_index_(shard_index),
-        channel_(client.loop_, ConnectToStore(client.loop_, store_.address), *this),
+        channel_(client.loop_, std::move(stream), *this),
         unused_timer_(client.loop_, [this] {
-          if (exchanges_.empty()) RemoveFromClient();
-        }) {
-    channel_.Send(kFormatVersion, Hello{.cluster_id = client.cluster_id_,
-                                        .store_id = store_.store_id,
-                                        .shard_index = shard_index});
-  }
+          if (IsIdle()) RemoveFromClient();
+        }) {}
+
+  bool IsIdle() const { return exchanges_.empty(); }
+  void StartUnusedTimer() { unused_timer_.Start(kUnusedTimeout); }
 
   StoreClient& GetClient() const { return client_; }
   const StoreAddress& GetStore() const { return store_; }
@@ -55,7 +55,7 @@ class StoreLink : private Channel::Handler {
 
   void RemoveExchange(const Exchange& exchange) {
     exchanges_.erase(exchange.tag_);
-    if (exchanges_.empty()) unused_timer_.Start(kUnusedTimeout);
+    if (IsIdle()) StartUnusedTimer();
   }
 
  private:
@@ -136,8 +136,38 @@ void StoreClient::OpenConnection(const StoreAddress& store) {
 
 StoreLink& StoreClient::GetLink(const LinkKey& key) {
   std::unique_ptr<StoreLink>& link = links_[key];
-  if (!link) link = std::make_unique<StoreLink>(*this, key.first, key.second);
+  if (link) return *link;
+  const auto& [store, shard_index] = key;
+  link =
+      std::make_unique<StoreLink>(*this, store, shard_index, ConnectToStore(loop_, store.address));
+  link->GetChannel().Send(
+      kFormatVersion,
+      Hello{.cluster_id = cluster_id_, .store_id = store.store_id, .shard_index = shard_index});
   return *link;
+}
+
+StoreClient::IdleConnections StoreClient::ReleaseIdleConnections() {
+  IdleConnections idle{.next_tag = next_tag_};
+  absl::erase_if(links_, [&idle](const auto& entry) {
+    const auto& [key, link] = entry;
+    if (!link->IsIdle()) return false;
+    if (std::unique_ptr<Stream> stream = link->GetChannel().ReleaseStream()) {
+      idle.connections.push_back({key.first, key.second, std::move(stream)});
+    }
+    return true;
+  });
+  return idle;
+}
+
+void StoreClient::AdoptConnections(IdleConnections idle) {
+  WALBD_CHECK(next_tag_ == 1);
+  next_tag_ = idle.next_tag;
+  for (auto& [store, shard_index, stream] : idle.connections) {
+    auto link = std::make_unique<StoreLink>(*this, store, shard_index, std::move(stream));
+    link->GetChannel().BecomeClient();
+    link->StartUnusedTimer();
+    links_.try_emplace({store, shard_index}, std::move(link));
+  }
 }
 
 StoreLink& StoreClient::SelectLink(const StoreAddress& store, std::optional<uint64_t> replica_id) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/task.h"
 #include "io/event_loop.h"
@@ -28,6 +29,18 @@ class StoreClient {
     kLastTransfer,  // For up to two minutes, payload for any call restarts the timeout.
   };
 
+  // Connections that have no exchange.
+  struct IdleConnections {
+    struct Connection {
+      StoreAddress store;
+      uint8_t shard_index = 0;
+      std::unique_ptr<Stream> stream;
+    };
+
+    std::vector<Connection> connections;
+    uint64_t next_tag = 0;  // Replies to lower tags may still arrive.
+  };
+
   StoreClient(EventLoop& loop, uint64_t cluster_id);
   ~StoreClient();
 
@@ -40,6 +53,12 @@ class StoreClient {
 
   // Starts to connect to `store`, so that a call in the next seconds need not wait for that.
   void OpenConnection(const StoreAddress& store);
+
+  // The caller detaches or destroys the streams before the loop's next event.
+  IdleConnections ReleaseIdleConnections();
+  // Continues the connections of a client of the same cluster and kFormatVersion. It precedes the
+  // first exchange.
+  void AdoptConnections(IdleConnections idle);
 
   // Sends `request` once and returns its reply. A failed connection is kUnavailable, or
   // kPermissionDenied if a certificate or role was refused. After any error, the store may still

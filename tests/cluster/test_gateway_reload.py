@@ -34,6 +34,20 @@ def reload_gateway(cluster):
     wait_for_log_count(cluster, "is ready", ready_count + 1)
 
 
+def list_store_connections(cluster):
+    """Returns the inodes of the gateway's sockets that are connected to a store."""
+    ports = {int(cluster.read_config(node)["node"]["stores"][0]["listen"].rpartition(":")[2])
+             for node in NODES}
+    process_directory = Path(f"/proc/{cluster.get_pid('gateway0')}")
+    targets = set()
+    for path in (process_directory / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(os.readlink(path))
+    rows = [line.split() for line in (process_directory / "net/tcp").read_text().splitlines()[1:]]
+    return {row[9] for row in rows
+            if int(row[2].rpartition(":")[2], 16) in ports and f"socket:[{row[9]}]" in targets}
+
+
 def assert_closed(client):
     with pytest.raises((ConnectionResetError, BrokenPipeError)):
         client.read(0, 1)
@@ -103,6 +117,43 @@ def test_reloads_leak_no_file_descriptor(cluster, volume):
     assert min([count_descriptors_after_reload() for _ in range(8)][4:]) < first_count + 4
 
 
+@pytest.mark.parametrize("is_encrypted", [
+    pytest.param(value, marks=pytest.mark.cluster_options(encrypt_local=value))
+    for value in (True, False)])
+def test_reload_opens_no_connection_to_a_store(cluster, create_volume, is_encrypted):
+    volumes = [create_volume(f"volume{index}") for index in range(2)]
+    first, client = (RawNbdClient(connect_to_gateway(cluster), volume.name) for volume in volumes)
+    client.write(0, b"data")
+    cluster.wait_until(
+        lambda: all(replica["state"] == "following"
+                    for volume in volumes for replica in volume.get_info()["replicas"]),
+        "every handshake is complete", 0.02)
+    first.stream.close()  # The default assignment would now move the other volume to its loop.
+    wait_for_log_count(cluster, "detached", 1)
+    first_connections = list_store_connections(cluster)
+    for content in (b"1234", b"5678"):
+        reload_gateway(cluster)
+        client.write(0, content)
+        assert client.read(0, 4) == content
+        connections = list_store_connections(cluster)
+        assert len(connections) >= len(NODES) and connections <= first_connections
+
+
+@pytest.mark.parametrize("key, default_name",
+                         [("ca_file", "ca-cert.pem"), ("certificate_file", "cert.pem")])
+def test_changed_credentials_end_the_store_connections(cluster, volume, key, default_name):
+    client = RawNbdClient(connect_to_gateway(cluster), volume.name)
+    client.write(0, b"data")
+    first_connections = list_store_connections(cluster)
+    assert first_connections
+    name = cluster.read_config("gateway0")["cluster"].get(key, default_name)
+    with (cluster.directory / "gateway0" / name).open("a") as file:
+        file.write("\n")
+    reload_gateway(cluster)
+    assert client.read(0, 4) == b"data"
+    assert not list_store_connections(cluster) & first_connections
+
+
 def test_dev_stop_ends_a_reloaded_gateway(cluster):
     for _ in range(2):
         reload_gateway(cluster)
@@ -135,6 +186,8 @@ def test_only_the_connection_whose_write_has_no_quorum_closes(cluster, create_vo
     assert_closed(blocked)
     cluster.resume(*NODES[1:])
     assert idle.read(0, 4) == b"data"
+    # A store connection that kept the earlier session's claim would refuse this session.
+    RawNbdClient(connect_to_gateway(cluster), "blocked").write(0, b"data")
 
 
 def test_new_single_connection_closes_the_saved_one(cluster, volume):

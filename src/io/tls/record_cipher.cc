@@ -87,9 +87,10 @@ ByteSpan GatherReader::Read(size_t max_size) {
   return bytes;
 }
 
-RecordCipher::RecordCipher(const TrafficSecret& secret)
+RecordCipher::RecordCipher(const TrafficSecret& secret, uint64_t record_count)
     : secret_(secret), key_(std::make_unique<ExpandedKey>()) {
   DeriveKey();
+  record_count_ = record_count;
 }
 
 RecordCipher::~RecordCipher() {

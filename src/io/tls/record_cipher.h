@@ -64,11 +64,13 @@ class RecordCipher {
     size_t size;
   };
 
-  explicit RecordCipher(const TrafficSecret& secret);
+  // `record_count` records have used `secret` so far.
+  explicit RecordCipher(const TrafficSecret& secret, uint64_t record_count = 0);
   RecordCipher(const RecordCipher&) = delete;
   RecordCipher& operator=(const RecordCipher&) = delete;
   ~RecordCipher();
 
+  const TrafficSecret& GetSecret() const { return secret_; }
   // The number of records under the current key.
   uint64_t GetRecordCount() const { return record_count_; }
   // Moves to the next traffic secret, as after a KeyUpdate message.

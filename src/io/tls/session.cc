@@ -55,6 +55,19 @@ Error DescribeAlert(int alert) {
   }
 }
 
+std::optional<SavedClientSession> Session::SaveClient(std::unique_ptr<Session> session) {
+  WALBD_CHECK(!session->options_.is_server);
+  if (!session->unsent_records_.empty() || !session->partial_handshake_message_.empty() ||
+      session->is_key_update_requested_ || session->has_received_close_notify_) {
+    return std::nullopt;
+  }
+  return SavedClientSession{.send_secret = session->sender_.GetSecret(),
+                            .receive_secret = session->receiver_.GetSecret(),
+                            .sent_record_count = session->sender_.GetRecordCount(),
+                            .received_record_count = session->receiver_.GetRecordCount(),
+                            .partial_record = std::move(session->partial_record_)};
+}
+
 ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plaintext) {
   const bool is_new_batch = unsent_records_.empty();
   const ByteSpan records =

@@ -4,9 +4,11 @@
 #include <sys/uio.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -26,6 +28,21 @@ struct SessionOptions {
   uint64_t records_per_key = uint64_t{1} << 23;  // AES-GCM's limit is 2^24.5 full records.
 };
 
+// The state of a client's Session, with its secrets. It must not leave the process.
+struct SavedClientSession {
+  TrafficSecret send_secret{};
+  TrafficSecret receive_secret{};
+  uint64_t sent_record_count = 0;
+  uint64_t received_record_count = 0;
+  std::vector<uint8_t> partial_record;
+
+  static void VisitFields(auto& self, auto& visit) {
+    for (auto& byte : self.send_secret) visit(byte);
+    for (auto& byte : self.receive_secret) visit(byte);
+    visit(self.sent_record_count, self.received_record_count, self.partial_record);
+  }
+};
+
 // The TLS 1.3 record layer of one connection after its handshake. Encryption gathers from the send
 // queue, and decryption writes to the receive buffer. An idle session holds only its keys. It
 // belongs to no loop, and may move between threads.
@@ -35,6 +52,15 @@ class Session {
   Session(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
           const SessionOptions& options = {})
       : sender_(send_secret), receiver_(receive_secret), options_(options) {}
+  // A second session from the same `saved` would repeat its nonces.
+  explicit Session(SavedClientSession saved)
+      : sender_(saved.send_secret, saved.sent_record_count),
+        receiver_(saved.receive_secret, saved.received_record_count),
+        partial_record_(std::move(saved.partial_record)) {}
+
+  // Ends a client's session, for another to continue. Returns nothing in the middle of a batch, a
+  // handshake message or a key update, and after close_notify.
+  static std::optional<SavedClientSession> SaveClient(std::unique_ptr<Session> session);
 
   // Like a non-blocking sendmsg, with one system call. Plaintext counts as sent only when the whole
   // batch that it was encrypted in has been, so the next call must pass the same bytes again. Empty
@@ -66,7 +92,7 @@ class Session {
 
   RecordCipher sender_;
   RecordCipher receiver_;
-  const SessionOptions options_;
+  const SessionOptions options_{};
   bool is_key_update_requested_ = false;
   bool has_received_close_notify_ = false;
   std::optional<uint8_t> closing_alert_ = kCloseNotify;  // Empty after the peer's error alert.

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/codec.h"
 #include "io/tls/handshake.h"
 #include "tests/unit/io/loop_fixture.h"
 #include "tests/unit/io/test_authority.h"
@@ -114,6 +115,37 @@ class SessionTest : public testing::Test {
   BufferArena arena_;
   ReceiveBuffer plaintext_{arena_};
 };
+
+TEST_F(SessionTest, SavedSessionContinuesWithOpenSslAfterAKeyUpdate) {
+  ConnectToOpenSsl();
+  ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+  ExpectRoundTripWithOpenSsl(100);
+  SavedClientSession saved;
+  ASSERT_TRUE(Decode(Encode(Session::SaveClient(std::move(session_)).value()), saved));
+  session_ = std::make_unique<Session>(std::move(saved));
+  ExpectRoundTripWithOpenSsl(200);
+}
+
+TEST_F(SessionTest, SavedSessionKeepsAPartialRecord) {
+  const Buffer data = MakePattern(20, 1);
+  const std::vector<uint8_t> records = SealRecords(data);
+  const size_t first_size = records.size() - 7;
+  Deliver(ByteSpan(records).first(first_size));
+  ASSERT_TRUE(Receive());
+  session_ = std::make_unique<Session>(Session::SaveClient(std::move(session_)).value());
+  Deliver(ByteSpan(records).subspan(first_size));
+  ASSERT_TRUE(Receive());
+  EXPECT_EQ(TakePlaintext(), CopyToVector(data));
+}
+
+TEST_F(SessionTest, SessionWithUnsentRecordsIsNotSaved) {
+  session_ = std::make_unique<Session>(TrafficSecret{1}, TrafficSecret{2});
+  const Buffer data = MakePattern(64 * kKiB, 1);
+  const iovec vector{data.data(), data.size()};
+  while (session_->Send(socket_, {&vector, 1}) > 0) {
+  }
+  EXPECT_FALSE(Session::SaveClient(std::move(session_)));
+}
 
 TEST_F(SessionTest, AgreesWithOpenSslAcrossSizesAndKeyUpdates) {
   ConnectToOpenSsl();
