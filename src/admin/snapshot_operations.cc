@@ -1,29 +1,43 @@
 #include "admin/snapshot_operations.h"
 
+#include <absl/strings/str_join.h>
+
+#include <utility>
+
 #include "admin/audit_batch.h"
 #include "metadata/catalog_epoch.h"
 
 namespace walbd {
+
 namespace {
 
-Status ValidateSnapshotNames(const auto& operation) {
-  const Status valid = ValidateName("volume", operation.volume_name);
-  return valid ? ValidateName("snapshot", operation.name) : valid;
+constexpr int kMaxIdempotentCreationAttempts = 4;
+
+using SnapshotRecords = std::vector<SnapshotRecord>;
+
+Task<Result<SnapshotRecords>> FindExistingSnapshots(ClusterAccess cluster, SnapshotSpec spec) {
+  Catalog catalog(cluster.metadata);
+  SnapshotRecords snapshots;
+  for (const std::string& volume_name : spec.volume_names) {
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name);
+    if (!record) co_return std::unexpected(record.error());
+    const Result<SnapshotRecord> snapshot = FindSnapshot(record->layout, spec.name);
+    if (!snapshot) co_return std::unexpected(snapshot.error());
+    snapshots.push_back(*snapshot);
+  }
+  co_return snapshots;
 }
 
-Task<Result<SnapshotRecord>> CreateOrFinishSnapshot(ClusterAccess cluster,
-                                                    CreateSnapshotOperation operation) {
-  if (operation.allows_existing) {
-    // First, because CreateSnapshot needs the space for one more.
-    Result<SnapshotRecord> existing =
-        co_await FinishSnapshot(cluster, operation.volume_name, operation.name);
-    if (existing || existing.error().code != ErrorCode::kNotFound) co_return existing;
+Task<Result<SnapshotRecords>> CreateSnapshotsIfAbsent(ClusterAccess cluster, SnapshotSpec spec) {
+  for (int attempt = 1;; ++attempt) {
+    Result<SnapshotRecords> snapshots = co_await FindExistingSnapshots(cluster, spec);
+    if (!snapshots) snapshots = co_await CreateSnapshots(cluster, spec);
+    if (snapshots || attempt == kMaxIdempotentCreationAttempts ||
+        (snapshots.error().code != ErrorCode::kAlreadyExists &&
+         snapshots.error().code != ErrorCode::kConflict)) {
+      co_return snapshots;
+    }
   }
-  Result<SnapshotRecord> created =
-      co_await CreateSnapshot(cluster, operation.volume_name, operation.name);
-  if (created || created.error().code != ErrorCode::kAlreadyExists || !operation.allows_existing)
-    co_return created;
-  co_return co_await FinishSnapshot(cluster, operation.volume_name, operation.name);
 }
 
 Task<Status> DeleteSnapshotIfPresent(ClusterAccess cluster, DeleteSnapshotOperation operation) {
@@ -35,18 +49,20 @@ Task<Status> DeleteSnapshotIfPresent(ClusterAccess cluster, DeleteSnapshotOperat
 
 }  // namespace
 
-Task<Result<SnapshotRecord>> ExecuteOperation(ClusterAccess cluster,
-                                              CreateSnapshotOperation operation) {
-  const Status valid = ValidateSnapshotNames(operation);
+Task<Result<std::vector<SnapshotRecord>>> ExecuteOperation(ClusterAccess cluster,
+                                                           CreateSnapshotOperation operation) {
+  SnapshotSpec spec{operation.volume_names, operation.name, operation.allows_existing};
+  const Status valid = ValidateSnapshotSpec(spec);
   if (!valid) co_return std::unexpected(valid.error());
-  co_return co_await RunAudited(
-      cluster,
-      fmt::format("create snapshot {} of volume {}", operation.name, operation.volume_name),
-      CreateOrFinishSnapshot(cluster, operation));
+  const auto create = operation.allows_existing ? CreateSnapshotsIfAbsent : CreateSnapshots;
+  co_return co_await RunAudited(cluster,
+                                fmt::format("create snapshot {} of volume {}", operation.name,
+                                            absl::StrJoin(operation.volume_names, ", ")),
+                                create(cluster, std::move(spec)));
 }
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, DeleteSnapshotOperation operation) {
-  const Status valid = ValidateSnapshotNames(operation);
+  const Status valid = ValidateSnapshotSpec({{operation.volume_name}, operation.name});
   if (!valid) co_return valid;
   co_return co_await RunAudited(
       cluster,

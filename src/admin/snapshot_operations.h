@@ -3,18 +3,19 @@
 // The operations of admin/operations.h on snapshots. controller/snapshot_admin.h has the contracts.
 
 #include <string>
+#include <vector>
 
 #include "controller/snapshot_admin.h"
 
 namespace walbd {
 
 struct CreateSnapshotOperation {
-  std::string volume_name;
+  std::vector<std::string> volume_names;
   std::string name;
-  bool allows_existing = false;  // An existing one is returned, after FinishSnapshot.
+  bool allows_existing = false;  // The snapshots are returned if all exist.
 };
-Task<Result<SnapshotRecord>> ExecuteOperation(ClusterAccess cluster,
-                                              CreateSnapshotOperation operation);
+Task<Result<std::vector<SnapshotRecord>>> ExecuteOperation(ClusterAccess cluster,
+                                                           CreateSnapshotOperation operation);
 
 struct DeleteSnapshotOperation {
   std::string volume_name;

@@ -12,7 +12,7 @@ Json FormatSnapshot(const SnapshotStatus& snapshot) {
           {"id", FormatId(record.id)},
           {"size_bytes", record.size_bytes},
           {"unix_time_s", record.unix_time_s},
-          {"ready", !snapshot.is_creating && snapshot.copy_count > 0},
+          {"ready", !record.IsCreating() && snapshot.copy_count > 0},
           {"allocated_bytes", snapshot.allocated_bytes}};
 }
 
@@ -41,10 +41,10 @@ Task<Result<Json>> GetSnapshot(const Call& call) {
 }
 
 Task<Result<Json>> PutSnapshot(const Call& call) {
-  const CreateSnapshotOperation operation{.volume_name = call.GetName("volume"),
+  const CreateSnapshotOperation operation{.volume_names = {call.GetName("volume")},
                                           .name = call.GetName("snapshot"),
                                           .allows_existing = true};
-  const Result<SnapshotRecord> snapshot = co_await ExecuteOperation(call.cluster, operation);
+  const auto snapshot = co_await ExecuteOperation(call.cluster, operation);
   if (!snapshot) co_return std::unexpected(snapshot.error());
   co_return co_await GetSnapshot(call);
 }

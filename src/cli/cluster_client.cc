@@ -199,21 +199,19 @@ Result<GatewayRecord> ClusterClient::FindGateway(std::string name, const VolumeL
   return record;
 }
 
-Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
-                                                const std::string& gateway_name, bool requires_tcp,
-                                                ExportAccess access,
-                                                const std::string& attachment_name) {
+Result<std::string> ClusterClient::GetVolumeUri(ExportName name, const std::string& gateway_name,
+                                                bool requires_tcp) {
   Catalog catalog(*metadata_);
-  const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
+  const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name.volume_name));
   if (!layout) return std::unexpected(layout.error());
+  if (!name.snapshot_name.empty()) {
+    const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name.snapshot_name);
+    if (!snapshot) return std::unexpected(snapshot.error());
+  }
   const Result<GatewayRecord> gateway = FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());
-  const std::string export_name =
-      ExportName{.volume_name = name,
-                 .access = access,
-                 .volume_id = attachment_name.empty() ? 0 : layout->volume_id,
-                 .attachment_name = attachment_name}
-          .Format();
+  if (!name.attachment_name.empty()) name.volume_id = layout->volume_id;
+  const std::string export_name = name.Format();
   for (const std::string& text : gateway->nbd_addresses) {
     const Result<Address> address = ParseAddress(text);
     if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, export_name);

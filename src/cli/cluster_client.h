@@ -66,10 +66,9 @@ class ClusterClient {
   // preferring one that may use the volume. It notes on stderr, once, what the selected one lacks.
   Result<GatewayRecord> FindGateway(std::string name, const VolumeLayout& layout);
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
-  Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
-                                   bool requires_tcp = false,
-                                   ExportAccess access = ExportAccess::kReadWrite,
-                                   const std::string& attachment_name = "");
+  // It sets the volume's id in the name of an attachment.
+  Result<std::string> GetVolumeUri(ExportName name, const std::string& gateway_name = "",
+                                   bool requires_tcp = false);
 
  private:
   ClusterClient(Config config, const LayoutKey& layout_key, std::unique_ptr<UringLoop> loop,

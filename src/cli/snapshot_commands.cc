@@ -15,6 +15,7 @@ namespace {
 struct SnapshotArguments {
   std::string volume_name;
   std::string name;
+  std::vector<std::string> creation_names;  // The volumes, and then the snapshot.
   bool is_confirmed = false;
   bool is_idempotent = false;
 };
@@ -27,15 +28,20 @@ Json FormatSnapshotJson(const std::string& volume_name, const SnapshotRecord& sn
           {"unix_time_s", snapshot.unix_time_s}};
 }
 
+// One volume has an object as its result, and several have an array.
 Status RunCreateSnapshot(ClusterClient& client, const SnapshotArguments& arguments) {
-  const Result<SnapshotRecord> snapshot = client.Execute(
-      CreateSnapshotOperation{arguments.volume_name, arguments.name, arguments.is_idempotent});
-  if (!snapshot) return std::unexpected(snapshot.error());
-  if (IsJsonOutput()) {
-    PrintJson(FormatSnapshotJson(arguments.volume_name, *snapshot));
-  } else {
-    fmt::print("Created snapshot {} of volume {}\n", arguments.name, arguments.volume_name);
+  const std::vector<std::string>& names = arguments.creation_names;
+  const CreateSnapshotOperation operation{
+      {names.begin(), names.end() - 1}, names.back(), arguments.is_idempotent};
+  const Result<std::vector<SnapshotRecord>> snapshots = client.Execute(operation);
+  if (!snapshots) return std::unexpected(snapshots.error());
+  Json elements = Json::array();
+  std::string text;
+  for (size_t index = 0; index < snapshots->size(); ++index) {
+    elements.push_back(FormatSnapshotJson(names[index], (*snapshots)[index]));
+    text += fmt::format("Created snapshot {} of volume {}\n", operation.name, names[index]);
   }
+  PrintResult(elements.size() == 1 ? elements.front() : elements, text);
   return {};
 }
 
@@ -64,14 +70,14 @@ Status RunListSnapshots(ClusterClient& client, const SnapshotArguments& argument
   for (const SnapshotStatus& snapshot : *snapshots) {
     const SnapshotRecord& record = snapshot.record;
     Json element = FormatSnapshotJson(arguments.volume_name, record);
-    element["creating"] = snapshot.is_creating;
+    element["creating"] = record.IsCreating();
     element["copy_count"] = snapshot.copy_count;
     element["allocated_bytes"] = snapshot.allocated_bytes;
     elements.push_back(std::move(element));
     std::string time = "unknown";
     if (record.unix_time_s != 0)
       time = fmt::format("{:%F %T}", fmt::gmtime(static_cast<time_t>(record.unix_time_s)));
-    rows.push_back({record.name, snapshot.is_creating ? "not yet" : time,
+    rows.push_back({record.name, record.IsCreating() ? "not yet" : time,
                     FormatSize(record.size_bytes), FormatSize(snapshot.allocated_bytes),
                     std::to_string(snapshot.copy_count)});
   }
@@ -86,14 +92,24 @@ void AddSnapshotCommands(CommandLine& command_line) {
   CLI::App& parent =
       *command_line.GetRoot().add_subcommand("snapshot", "Keep a volume's content at one instant");
   command_line.AddConfigOption(parent);
-  CLI::App& create =
-      *parent.add_subcommand("create", "Take a snapshot, even of an attached volume");
+  CLI::App& create = *parent.add_subcommand(
+      "create", "Take a snapshot of volumes, even attached ones, at one instant");
   CLI::App& remove = *parent.add_subcommand("delete", "Delete a snapshot");
   CLI::App& list = *parent.add_subcommand("list", "List a volume's snapshots");
   SetClusterAction(command_line, create, arguments, RunCreateSnapshot);
   SetClusterAction(command_line, remove, arguments, RunDeleteSnapshot);
   SetClusterAction(command_line, list, arguments, RunListSnapshots);
-  for (CLI::App* command : {&create, &remove, &list}) {
+  create
+      .add_option("NAMES", arguments->creation_names,
+                  "VOLUME... NAME: the volumes, and then the snapshot's name")
+      ->required();
+  SetUsageCheck(create, [arguments]() -> Status {
+    const std::vector<std::string>& names = arguments->creation_names;
+    if (names.size() < 2)
+      return MakeError(ErrorCode::kInvalidArgument, "NAME is required after VOLUME");
+    return ValidateSnapshotSpec({{names.begin(), names.end() - 1}, names.back()});
+  });
+  for (CLI::App* command : {&remove, &list}) {
     AddNameOption(*command, "VOLUME", arguments->volume_name, "volume", "Volume name")->required();
     if (command != &list)
       AddNameOption(*command, "NAME", arguments->name, "snapshot", "Snapshot name")->required();

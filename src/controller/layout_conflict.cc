@@ -71,13 +71,11 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
       layouts, [](const VolumeLayout& layout) { return layout.settings.is_importing; });
   // A snapshot that any layout lists may have been confirmed.
   SnapshotSettings& snapshots = successor.settings.snapshots;
-  snapshots.requested_id = 0;
+  snapshots.EndRequest(snapshots.requested_id);
   for (const VolumeLayout& layout : layouts) {
     const SnapshotSettings& other = layout.settings.snapshots;
     snapshots.request_generation = std::max(snapshots.request_generation, other.request_generation);
-    for (const uint64_t id : other.ids) {
-      if (!snapshots.HasId(id)) snapshots.ids.push_back(id);
-    }
+    for (const SnapshotRecord& snapshot : other.records) snapshots.Adopt(snapshot);
   }
   MergeCloneSettings(layouts, successor.settings.clone);
   // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a

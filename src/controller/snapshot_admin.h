@@ -13,21 +13,31 @@ namespace walbd {
 
 struct SnapshotStatus {
   SnapshotRecord record;
-  bool is_creating = false;      // A writer has yet to append its marker, or may have.
   size_t copy_count = 0;         // The members that answer and can read it.
   uint64_t allocated_bytes = 0;  // The most that one of them has for it.
 };
 
-// Takes a snapshot (P9), whether a client is attached or not. It returns when the marker is
-// committed. After an error the snapshot is deleted again, as far as the cluster allows. Fails with
-// kAlreadyExists for a name in use, and with kNoSpace if a member cannot reserve the bytes that the
-// volume has allocated once more.
-Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
-                                            std::string snapshot_name);
+inline constexpr size_t kMaxSnapshotGroupSize = 64;
 
-// Returns an existing snapshot once its marker is committed, also if its creation was interrupted.
-// Fails with kNotFound for an unknown name, and with kConflict if no replica that answers has it.
-Task<Result<SnapshotRecord>> FinishSnapshot(ClusterAccess cluster, std::string volume_name,
+struct SnapshotSpec {
+  std::vector<std::string> volume_names;
+  std::string name;
+  // An unfinished creation of one volume is completed, so the instant may precede this call.
+  bool may_resume = false;
+  // For the copy of another snapshot. See SnapshotRecord.
+  uint64_t source_id = 0;
+  uint32_t unix_time_s = 0;  // If 0, it is the present time.
+};
+
+Status ValidateSnapshotSpec(const SnapshotSpec& spec);
+
+// Takes a snapshot (P9) of each volume at one instant, whether clients are attached or not. It
+// returns when the markers are committed. After an error the snapshots are deleted again, as far as
+// the cluster allows. It replaces a snapshot of that name whose creation has not finished. Fails
+// with kAlreadyExists for a name in use, and with kNoSpace if a member cannot reserve the bytes
+// that its volume has allocated once more.
+Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster, SnapshotSpec spec);
+Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
                                             std::string snapshot_name);
 
 // Returns when a quorum has the layout without the snapshot. The space returns in the background.
@@ -37,11 +47,5 @@ Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
 // Oldest first.
 Task<Result<std::vector<SnapshotStatus>>> ListSnapshots(ClusterAccess cluster,
                                                         std::string volume_name);
-
-// Returns the snapshots of the record's layout, oldest first. One whose SnapshotRecord was lost
-// with the catalog is named by its id, and has the size of the volume.
-std::vector<SnapshotRecord> ListSnapshotRecords(const VolumeRecord& record);
-// Returns one of those, or kNotFound.
-Result<SnapshotRecord> FindSnapshotRecord(const VolumeRecord& record, std::string_view name);
 
 }  // namespace walbd

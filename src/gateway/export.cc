@@ -177,7 +177,7 @@ void Export::SaveDrainedConnections() {
       continue;
     }
     saved->session = {.volume_id = layout_.volume_id,
-                      .size_bytes = layout_.size_bytes,
+                      .size_bytes = writer_->GetSize(),
                       .plain_session_id = session_id.value_or(0),
                       .is_read_only = entry.access.is_read_only};
     on_connection_saved_(std::move(*saved));
@@ -247,6 +247,7 @@ void Export::CreateWriter() {
   attach_timer_.Stop();
   WriterOptions options;
   options.layout = layout_;
+  options.snapshot_id = clients_.snapshot_id;
   options.retention_account = &memory_;
   if (clients_.vm) {
     options.holder = guest_->GetRequest();
@@ -321,6 +322,7 @@ void Export::CompleteHandles() {
   for (auto& [handle_id, handle] : handles_) {
     if (!handle.on_attached) continue;
     ExportInfo info = DescribeExport(layout_, {});
+    if (clients_.snapshot_id != 0) info.size_bytes = writer_->GetSize();
     // A connection that was advertised as read-only stays so if the volume becomes writable.
     info.is_read_only |= handle.access.is_read_only || writer_->IsReadOnlyHolder();
     info.has_single_connection = handle.access.is_exclusive;
@@ -333,6 +335,7 @@ void Export::CompleteHandles() {
 void Export::ApplyLayout() {
   if (!views_) return;
   views_->restricted.ApplySettings(layout_.settings);
+  if (clients_.snapshot_id != 0) return;
   if (std::exchange(views_->announced_size_bytes, layout_.size_bytes) == layout_.size_bytes) return;
   spdlog::info("volume {}: grown to {} bytes", layout_.name, layout_.size_bytes);
   for (const Connection& entry : connections_) {

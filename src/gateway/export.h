@@ -28,6 +28,7 @@ struct SessionClients {
   uint8_t disk_number = 0;
   bool is_read_only = false;
   std::string attachment_name;
+  uint64_t snapshot_id = 0;  // The clients read that snapshot.
 
   bool HasHolder() const { return vm || !attachment_name.empty(); }
   auto operator<=>(const SessionClients&) const = default;

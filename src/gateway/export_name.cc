@@ -27,6 +27,13 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
       absl::StrSplit(parts.back(), absl::MaxSplits(':', 1));
   const std::pair<std::string, std::string> id_and_number =
       absl::StrSplit(disk_and_attachment.first, '+');
+  if (parts.size() == 2 && disk_and_attachment.first == "snapshot") {
+    if (Status valid = ValidateName("snapshot", disk_and_attachment.second); !valid)
+      return std::unexpected(std::move(valid.error()));
+    name.access = ExportAccess::kReadOnly;
+    name.snapshot_name = disk_and_attachment.second;
+    return name;
+  }
   if (ValidateName("attachment", disk_and_attachment.second)) {
     name.attachment_name = disk_and_attachment.second;
   }
@@ -45,11 +52,12 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   return MakeError(ErrorCode::kInvalidArgument,
                    "the export name of volume '{}' has an unknown suffix; expected "
                    "NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT], with an ID of 16 hexadecimal "
-                   "digits and an N from 1 to 255",
+                   "digits and an N from 1 to 255, or NAME@snapshot:SNAPSHOT",
                    name.volume_name);
 }
 
 std::string ExportName::Format() const {
+  if (!snapshot_name.empty()) return fmt::format("{}@snapshot:{}", volume_name, snapshot_name);
   std::string text = volume_name + kAccessSuffixes.at(std::to_underlying(access));
   if (volume_id == 0) return is_single ? text + "@single" : text;
   text += fmt::format("@{:016x}", volume_id);

@@ -16,6 +16,7 @@ enum class ExportAccess : uint8_t {
 
 // An NBD export's name, or a vhost-user socket's without ".sock":
 //   NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT]
+//   NAME@snapshot:SNAPSHOT, only for NBD
 struct ExportName {
   std::string volume_name;
   ExportAccess access = ExportAccess::kReadWrite;
@@ -26,6 +27,7 @@ struct ExportName {
   uint8_t disk_number = 0;
   std::string attachment_name;  // Of `walbd attachment create`. It passes ValidateName.
   bool is_single = false;       // "@single". A plain client's connection replaces its earlier one.
+  std::string snapshot_name;    // It passes ValidateName. `access` is then kReadOnly.
 
   // `text` is untrusted. Fails with kInvalidArgument.
   static Result<ExportName> Parse(std::string_view text);

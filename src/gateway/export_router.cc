@@ -155,7 +155,12 @@ Task<Result<ExportInfo>> ExportRouter::GetInfo(ExportClient client) {
   if (!name) co_return std::unexpected(name.error());
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  co_return DescribeExport(*layout, *name);
+  ExportInfo info = DescribeExport(*layout, *name);
+  if (name->snapshot_name.empty()) co_return info;
+  const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name->snapshot_name);
+  if (!snapshot) co_return std::unexpected(snapshot.error());
+  info.size_bytes = snapshot->size_bytes;
+  co_return info;
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient client) {
@@ -163,6 +168,14 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   if (!name) co_return std::unexpected(name.error());
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
+  if (!name->snapshot_name.empty()) {
+    const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name->snapshot_name);
+    if (!snapshot) co_return std::unexpected(snapshot.error());
+    OpenRequest request{.layout = std::move(*layout),
+                        .session = {.snapshot_id = snapshot->id},
+                        .access = {.is_read_only = true}};
+    co_return co_await OpenSession(std::move(request));
+  }
   if (!name->attachment_name.empty()) {
     OpenRequest request{.layout = std::move(*layout),
                         .session = {.attachment_name = name->attachment_name},
@@ -400,14 +413,15 @@ const VolumeLayout* ExportRouter::FindCachedLayout(const std::string& name) cons
 bool ExportRouter::HasAttachedSession(const VolumeLayout& layout) const {
   return std::ranges::any_of(FindRoutes(routes_, layout.name), [&](const auto& entry) {
     const auto& [key, route] = entry;
-    return key.second.volume_id == layout.volume_id && route.has_attached;
+    return key.second.volume_id == layout.volume_id && route.has_attached &&
+           key.second.clients.snapshot_id == 0;
   });
 }
 
 SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAccess access) const {
   for (const auto& [key, route] : FindRoutes(routes_, layout.name)) {
     const auto& [volume_id, clients] = key.second;
-    if (volume_id != layout.volume_id || !route.has_attached) continue;
+    if (volume_id != layout.volume_id || !route.has_attached || clients.snapshot_id != 0) continue;
     const bool is_reader = access == ExportAccess::kReadOnly || layout.settings.is_read_only;
     if (access == ExportAccess::kLive ||
         (is_reader && (!clients.HasHolder() || clients.is_read_only)))

@@ -52,6 +52,10 @@ class RestrictedVolume final : public Volume {
                        Callback<std::vector<AllocationExtent>> done) override {
       volume_.GetAllocationForClient(this, offset, size, std::move(done));
     }
+    void GetChanges(uint64_t base_snapshot_id, uint64_t offset, uint64_t size,
+                    Callback<Result<std::vector<AllocationExtent>>> done) override {
+      volume_.volume_.GetChanges(base_snapshot_id, offset, size, std::move(done));
+    }
 
    private:
     RestrictedVolume& volume_;

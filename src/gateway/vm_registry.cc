@@ -20,7 +20,8 @@ bool IsVolumeLost(const Error& error) {
 }
 
 bool HasOwnHolder(const ExportName& name) {
-  return name.access != ExportAccess::kLive && name.attachment_name.empty();
+  return name.access != ExportAccess::kLive && name.attachment_name.empty() &&
+         name.snapshot_name.empty();
 }
 
 bool IsPlugged(const VmDisk& disk) {
@@ -316,6 +317,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
 
 // QEMU reconnects an NBD disk only for a request of its guest.
 Task<std::unique_ptr<ExportHandle>> VmRegistry::ResumeHolderSession(ExportName name) {
+  if (!name.snapshot_name.empty()) co_return nullptr;
   std::vector<DiskPointer> disks;
   for (const ProcessPointer& process : processes_) {
     if (process->has_exited || !name.attachment_name.empty()) continue;

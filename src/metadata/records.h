@@ -143,16 +143,6 @@ std::string_view GetMoveReasonName(MoveReason reason);
 std::string_view GetVolumeStateName(VolumeState state);
 std::string_view GetMemberRoleName(MemberRole role);
 
-// What the catalog knows of a snapshot beyond its id in the layout.
-struct SnapshotRecord {
-  uint64_t id = 0;
-  std::string name;
-  uint64_t size_bytes = 0;   // Of the volume at the time.
-  uint64_t unix_time_s = 0;  // Of the creation, or 0 if unknown.
-
-  bool operator==(const SnapshotRecord&) const = default;
-};
-
 struct VolumeRecord {
   VolumeLayout layout;
   VolumeState state = VolumeState::kCreating;
@@ -160,7 +150,6 @@ struct VolumeRecord {
   std::optional<ReplicaMove> move;
   // The replicas that forced recoveries have listed. See controller/kept_replicas.h.
   std::vector<uint64_t> discarded_replica_ids;
-  std::vector<SnapshotRecord> snapshots;  // See ListSnapshotRecords in controller/snapshot_admin.h.
   // If not empty, `revision` is of this name's key, which Catalog::UpdateVolume replaces with that
   // of `layout.name`. It is not encoded.
   std::string previous_name;

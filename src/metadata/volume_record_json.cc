@@ -46,18 +46,32 @@ Handover ParseHandover(JsonView json) {
   return handover;
 }
 
+// A snapshot is the array [id, name, size_bytes, unix_time_s, source_id].
 Json FormatSnapshotSettings(const SnapshotSettings& settings) {
-  Json json = {{"ids", Json::array()}, {"request_generation", settings.request_generation}};
-  for (const uint64_t id : settings.ids) json["ids"].push_back(FormatId(id));
+  Json json = {{"records", Json::array()}, {"request_generation", settings.request_generation}};
+  for (const SnapshotRecord& snapshot : settings.records) {
+    json["records"].push_back(
+        Json::array({FormatId(snapshot.id), snapshot.name, snapshot.size_bytes,
+                     snapshot.unix_time_s, FormatId(snapshot.source_id)}));
+  }
   if (settings.requested_id != 0) json["requested_id"] = FormatId(settings.requested_id);
+  if (settings.hold_duration_ms != 0) json["hold_duration_ms"] = settings.hold_duration_ms;
   return json;
 }
 
 SnapshotSettings ParseSnapshotSettings(JsonView json) {
   SnapshotSettings settings{.request_generation =
                                 ParseUnsigned(GetField(json, "request_generation"))};
-  for (const JsonView id : ParseArray(GetField(json, "ids"))) settings.ids.push_back(ParseId(id));
+  for (const JsonView snapshot : ParseArray(GetField(json, "records"))) {
+    settings.records.push_back({.id = ParseId(snapshot.at(0)),
+                                .name = std::string(ParseString(snapshot.at(1))),
+                                .size_bytes = ParseUnsigned(snapshot.at(2)),
+                                .unix_time_s = static_cast<uint32_t>(ParseUnsigned(snapshot.at(3))),
+                                .source_id = ParseId(snapshot.at(4))});
+  }
   if (const auto id = FindField(json, "requested_id")) settings.requested_id = ParseId(*id);
+  if (const auto duration = FindField(json, "hold_duration_ms"))
+    settings.hold_duration_ms = static_cast<uint32_t>(ParseUnsigned(*duration));
   return settings;
 }
 
@@ -184,10 +198,6 @@ Json FormatFields(const VolumeRecord& record) {
   for (const uint64_t replica_id : record.discarded_replica_ids) {
     json["discarded_replicas"].push_back(FormatId(replica_id));
   }
-  for (const SnapshotRecord& snapshot : record.snapshots) {
-    json["snapshots"].push_back(Json::array(
-        {FormatId(snapshot.id), snapshot.name, snapshot.size_bytes, snapshot.unix_time_s}));
-  }
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -215,12 +225,6 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   if (const auto discarded = FindField(json, "discarded_replicas")) {
     for (const JsonView id : ParseArray(*discarded)) {
       record.discarded_replica_ids.push_back(ParseId(id));
-    }
-  }
-  if (const auto snapshots = FindField(json, "snapshots")) {
-    for (const JsonView snapshot : ParseArray(*snapshots)) {
-      record.snapshots.push_back({ParseId(snapshot.at(0)), std::string(ParseString(snapshot.at(1))),
-                                  ParseUnsigned(snapshot.at(2)), ParseUnsigned(snapshot.at(3))});
     }
   }
   if (const auto move = FindField(json, "move")) {

@@ -31,8 +31,8 @@ concept AnyOf = (std::same_as<T, Candidates> || ...);
 // A type that is added to Message does not compile until it is listed here.
 template <typename T>
 consteval RoleSet GetSenderRoles() {
-  if constexpr (AnyOf<T, Hello, Heartbeat, GetStatusRequest, ReadBlocksRequest,
-                      ReadSnapshotRequest>) {
+  if constexpr (AnyOf<T, Hello, Heartbeat, GetStatusRequest, ReadBlocksRequest, ReadSnapshotRequest,
+                      ListSnapshotBlocksRequest>) {
     return kStoreClientRoles;
   } else if constexpr (AnyOf<T, AttachRequest, FollowRequest, AppendRequest, CatchUpRequest,
                              MarkRequest, ReadRequest, DetachRequest, VolumeActivity, WriterLayout,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/checksum.h"
+
 namespace walbd {
 namespace {
 
@@ -85,6 +87,25 @@ BlockList SubtractBlockList(const BlockList& blocks, const BlockList& excluded) 
     if (block < range.GetEnd()) AppendRange(remaining.ranges, block, range.GetEnd());
   }
   return remaining;
+}
+
+std::vector<BlockRun> SplitIntoRuns(std::span<const BlockRange> ranges, const BlockData& data) {
+  std::vector<BlockRun> runs;
+  size_t index = 0;
+  size_t offset = 0;
+  for (const BlockRange& range : ranges) {
+    for (uint64_t block = range.first; block < range.GetEnd();) {
+      const bool is_hole = data.checksums[index] == kHoleChecksum;
+      BlockRun& run = runs.emplace_back(BlockRange{block, 0});
+      for (; block < range.GetEnd() && (data.checksums[index] == kHoleChecksum) == is_hole;
+           ++block, ++index) {
+        ++run.blocks.count;
+      }
+      if (!is_hole) run.data = data.payload.Slice(offset, run.blocks.count * kBlockSize);
+      offset += run.data.size();
+    }
+  }
+  return runs;
 }
 
 }  // namespace walbd

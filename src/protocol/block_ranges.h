@@ -27,4 +27,13 @@ std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, uint64_t 
 BlockList UniteBlockLists(const BlockList& first, const BlockList& second);
 BlockList SubtractBlockList(const BlockList& blocks, const BlockList& excluded);
 
+struct BlockRun {
+  BlockRange blocks;
+  Buffer data;  // Empty for holes.
+};
+
+// Returns the adjacent blocks with data, and the adjacent holes, in order. `data` describes
+// `ranges`.
+std::vector<BlockRun> SplitIntoRuns(std::span<const BlockRange> ranges, const BlockData& data);
+
 }  // namespace walbd

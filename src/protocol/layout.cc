@@ -7,7 +7,9 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxEncodedSize = 8 * kKiB;
+constexpr size_t kMaxEncodedSize = 8 * kKiB;  // Without the records of the snapshots.
+// Two layouts that are merged, or a snapshot that is adopted, may exceed kMaxSnapshotRecordsSize.
+constexpr size_t kMaxMergedRecordsSize = 15 * kKiB;
 
 }  // namespace
 
@@ -56,8 +58,22 @@ Status VolumeLayout::Validate() const {
 }
 
 Status VolumeLayout::ValidateForReplica() const {
-  if (GetEncodedSize(*this) <= kMaxEncodedSize) return Validate();
+  const size_t records_size = GetEncodedSize(settings.snapshots.records) - sizeof(uint32_t);
+  if (records_size > kMaxMergedRecordsSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "the layout's snapshots exceed {} bytes",
+                     kMaxMergedRecordsSize);
+  }
+  if (GetEncodedSize(*this) - records_size <= kMaxEncodedSize) return Validate();
   return MakeError(ErrorCode::kInvalidArgument, "the layout exceeds {} bytes", kMaxEncodedSize);
+}
+
+Result<SnapshotRecord> FindSnapshot(const VolumeLayout& layout, std::string_view name) {
+  const SnapshotRecord* snapshot = layout.settings.snapshots.FindByName(name);
+  if (snapshot == nullptr)
+    return MakeError(ErrorCode::kNotFound, "volume {} has no snapshot {}", layout.name, name);
+  if (!snapshot->IsCreating()) return *snapshot;
+  return MakeError(ErrorCode::kConflict,
+                   "the creation of snapshot {} of volume {} has not finished", name, layout.name);
 }
 
 }  // namespace walbd

@@ -131,4 +131,7 @@ struct VolumeLayout {
   }
 };
 
+// Returns a snapshot that can be read. Fails with kNotFound, or kConflict during its creation.
+Result<SnapshotRecord> FindSnapshot(const VolumeLayout& layout, std::string_view name);
+
 }  // namespace walbd

@@ -46,6 +46,6 @@ using Message = std::variant<
     PrepareDeletionRequest, MergeCertificatesRequest, GetWitnessRequest, GetWitnessReply,
     SaveTombstoneRequest, ReadDoubtfulBlockRequest, ReadDoubtfulBlockReply,
     AcceptDoubtfulBlockRequest, ShardRedirect, WriterLayout, ListSnapshotsRequest,
-    ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest>;
+    ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest, ListSnapshotBlocksRequest>;
 
 }  // namespace walbd

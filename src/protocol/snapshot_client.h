@@ -8,13 +8,24 @@
 
 namespace walbd {
 
-// Reads blocks of a snapshot from each of `members` in turn, until all are intact. Blocks that no
-// member supplies are damaged in the result. It fails with kUnavailable if none answers.
-//
-// A member that fails moves to the end of `members`, which concurrent calls may share.
-Task<Result<BlockData>> ReadSnapshotFromMembers(StoreClient& client, std::vector<Member>& members,
-                                                uint64_t snapshot_id,
-                                                std::vector<BlockRange> ranges,
-                                                ReadPriority priority);
+// Both functions ask each of `members` in turn, and the next one too while a member is slow. One
+// that fails or is overtaken moves to the end of `members`, which concurrent calls may share. If no
+// member answers, they fail with kPermissionDenied after two such refusals, or else kUnavailable.
+
+enum class DamageReport : uint8_t {
+  kFromAnyMember,
+  kFromAllVoters,  // The read fails with kUnavailable while a silent voter may have the block.
+};
+
+// Reads blocks of a snapshot until all are intact. Those that no member supplies are damaged.
+Task<Result<BlockData>> ReadSnapshotFromMembers(
+    StoreClient& client, std::vector<Member>& members, uint64_t snapshot_id,
+    std::vector<BlockRange> ranges, ReadPriority priority,
+    DamageReport damage_report = DamageReport::kFromAnyMember);
+
+// Returns a valid page. It sets `request.replica_id`.
+Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,
+                                                      std::vector<Member>& members,
+                                                      ListSnapshotBlocksRequest request);
 
 }  // namespace walbd

@@ -31,11 +31,11 @@ struct ListSnapshotsReply {
   }
 };
 
-// The reply covers every marker that the replica has committed.
+// The reply covers every marker that the replica has committed, even one that is not flushed.
 struct ListSnapshotsRequest {
   using Reply = ListSnapshotsReply;
   uint64_t replica_id = 0;
-  uint64_t min_commit_seq = 0;
+  uint64_t min_commit_seq = 0;  // The replica flushes its log up to this seq.
   // The replica waits for a short time for a marker of at least this generation.
   uint64_t awaited_generation = 0;
   bool checks_space = false;
@@ -51,14 +51,28 @@ struct ListSnapshotChangesRequest {
   using Reply = ListBlocksReply;
   uint64_t replica_id = 0;
   uint64_t snapshot_id = 0;
-  // The list ends at this later snapshot. If it is 0, the list ends at the first later snapshot
-  // from `end_seq` on, or else reaches at least to the entry before `end_seq`, which is committed.
-  uint64_t end_snapshot_id = 0;
+  // The list ends at the first later snapshot from this seq on, or else reaches at least to the
+  // entry before it, which is committed.
   uint64_t end_seq = 0;
   uint64_t first_block = 0;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.snapshot_id, self.end_snapshot_id, self.end_seq, self.first_block);
+    visit(self.replica_id, self.snapshot_id, self.end_seq, self.first_block);
+  }
+};
+
+// Lists the blocks that have data in a snapshot. With `base_snapshot_id`, an older snapshot, it
+// lists those that were written, or discarded while they had data, between the two. The last page
+// ends at kMaxVolumeBlocks.
+struct ListSnapshotBlocksRequest {
+  using Reply = ListBlocksReply;
+  uint64_t replica_id = 0;
+  uint64_t snapshot_id = 0;
+  uint64_t base_snapshot_id = 0;
+  uint64_t first_block = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.snapshot_id, self.base_snapshot_id, self.first_block);
   }
 };
 

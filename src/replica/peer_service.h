@@ -68,6 +68,7 @@ class PeerService {
   Task<Result<HashBlocksReply>> Answer(HashBlocksRequest request);
   Task<Result<FetchEntriesReply>> Answer(FetchEntriesRequest request);
   auto Answer(ListSnapshotsRequest request) { return snapshots_.Answer(request); }
+  auto Answer(ListSnapshotBlocksRequest request) { return snapshots_.Answer(request); }
   auto Answer(ListSnapshotChangesRequest request) { return snapshots_.Answer(request); }
   auto Answer(ReadSnapshotRequest request) { return snapshots_.Answer(std::move(request)); }
   Task<Result<ReadBlocksReply>> ReadBlocks(const ReadBlocksRequest& request);

@@ -116,7 +116,8 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
             replica.OnWriterMessage(message);
         } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
                                    FetchEntriesRequest, ListSnapshotsRequest,
-                                   ListSnapshotChangesRequest, ReadSnapshotRequest>) {
+                                   ListSnapshotChangesRequest, ReadSnapshotRequest,
+                                   ListSnapshotBlocksRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
             replica->GetPeerService().Serve(std::move(request), client);
           }

@@ -66,10 +66,10 @@ Task<Result<SnapshotList>> SnapshotImporter::FetchSourceList() {
          reply->list.snapshots | std::views::take(kMaxStoredSnapshots)) {
       if (!is_listed(snapshot.id)) list->snapshots.push_back(snapshot);
     }
-    const auto is_covered = [&](uint64_t id) {
-      return is_listed(id) || id == reply->settings.requested_id;
+    const auto is_covered = [&](const SnapshotRecord& snapshot) {
+      return is_listed(snapshot.id) || snapshot.id == reply->settings.requested_id;
     };
-    if (std::ranges::all_of(reply->settings.ids, is_covered)) break;
+    if (std::ranges::all_of(reply->settings.records, is_covered)) break;
   }
   co_return list;
 }
@@ -132,8 +132,7 @@ Task<Status> SnapshotImporter::ImportFromPeer(Member source, Import import) {
   std::ranges::stable_partition(
       peers, [&source](const Member& peer) { return peer.replica_id == source.replica_id; });
   for (uint64_t block = 0; block < kMaxVolumeBlocks;) {
-    const ListSnapshotChangesRequest request{source.replica_id, snapshot_id, 0, import.end_seq,
-                                             block};
+    const ListSnapshotChangesRequest request{source.replica_id, snapshot_id, import.end_seq, block};
     const Result<ListBlocksReply> page = co_await core_.CallPeer(source, request);
     if (!page) co_return std::unexpected(page.error());
     if (!IsValidBlockList(page->blocks, block, kMaxVolumeBlocks)) {

@@ -40,7 +40,7 @@ Status SnapshotKeeper::CheckCanServeSnapshots() const {
 }
 
 SnapshotList SnapshotKeeper::ListSnapshots() const {
-  SnapshotList list = snapshots_.ListSnapshots();
+  SnapshotList list = snapshots_.ListCommittedSnapshots();
   for (SnapshotInfo& snapshot : list.snapshots)
     snapshot.is_complete &= core_.metadata.has_audited_holes;
   return list;

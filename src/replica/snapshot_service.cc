@@ -15,62 +15,86 @@ constexpr Duration kMarkerTimeout = 500ms;
 Task<Status> SnapshotService::FlushThrough(uint64_t seq) {
   const Status committed = co_await core_.WaitForCommit(seq);
   if (!committed) co_return committed;
-  if (snapshots_.GetFlushedSeq() < seq || snapshots_.HasUnflushedMarker())
-    co_await core_.FlushLog();
+  if (snapshots_.GetFlushedSeq() < seq) co_await core_.FlushLog();
   co_return core_.CheckCanServeData();
+}
+
+Task<Status> SnapshotService::PrepareRead(uint64_t snapshot_id, uint64_t seq) {
+  if (Status status = keeper_.CheckCanServeSnapshots(); !status) co_return status;
+  if (snapshots_.HasUnflushedMarker()) {
+    for (const SnapshotInfo& snapshot : snapshots_.ListCommittedSnapshots().snapshots) {
+      if (snapshot.id == snapshot_id) seq = std::max(seq, snapshot.marker.seq);
+    }
+  }
+  co_return co_await FlushThrough(seq);
 }
 
 Task<Result<ListSnapshotsReply>> SnapshotService::Answer(ListSnapshotsRequest request) {
   auto has_marker = [this, generation = request.awaited_generation] {
-    return snapshots_.HasUnflushedMarker() || snapshots_.GetLastGeneration() >= generation;
+    return snapshots_.GetLastGeneration() >= generation;
   };
   co_await core_.WaitUntil(has_marker, kMarkerTimeout);
   const Status flushed = co_await FlushThrough(request.min_commit_seq);
   if (!flushed) co_return std::unexpected(flushed.error());
+  // The reservation of a snapshot starts with the flush of its marker.
+  if (snapshots_.HasUnflushedMarker()) core_.log.Flush([] {});
   const VolumeLayout& layout = core_.metadata.layout;
   co_return ListSnapshotsReply{
       keeper_.ListSnapshots(), layout.generation, layout.settings.snapshots,
       request.checks_space && snapshots_.CheckReservation(), core_.metadata.has_audited_holes};
 }
 
+Task<Result<ListBlocksReply>> SnapshotService::ListBlocks(uint64_t snapshot_id,
+                                                          std::optional<uint64_t> end_seq,
+                                                          uint64_t first_block) {
+  if (first_block >= kMaxVolumeBlocks)
+    co_return MakeError(ErrorCode::kInvalidArgument, "first_block {} is out of range", first_block);
+  const uint64_t end_block = std::max(core_.log.GetBlockCount(), first_block + 1);
+  Task<Result<BlockList>> list =
+      end_seq ? snapshots_.ListChangedBlocks(snapshot_id, *end_seq, first_block, end_block)
+              : snapshots_.ListAllocatedBlocks(snapshot_id, first_block, end_block);
+  Result<BlockList> blocks = co_await list;
+  if (!blocks) co_return std::unexpected(blocks.error());
+  if (Status status = core_.CheckCanServeData(); !status) co_return std::unexpected(status.error());
+  if (blocks->end_block == end_block) blocks->end_block = kMaxVolumeBlocks;
+  co_return ListBlocksReply{.blocks = std::move(*blocks)};
+}
+
 Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotChangesRequest request) {
-  if (request.first_block >= kMaxVolumeBlocks || (request.end_snapshot_id | request.end_seq) == 0) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "first_block {} is out of range, or the list has no end",
-                        request.first_block);
-  }
-  const bool has_end_snapshot = request.end_snapshot_id != 0;
-  Status status = keeper_.CheckCanServeSnapshots();
-  if (status) status = co_await FlushThrough(has_end_snapshot ? 0 : request.end_seq - 1);
-  if (!status) co_return std::unexpected(status.error());
-  // Returns the seq at which the list ends. A deletion of its snapshot would move the end.
-  const auto find_end_seq = [&]() -> Result<uint64_t> {
-    if (!has_end_snapshot) return request.end_seq;
-    const std::vector<SnapshotInfo> list = snapshots_.ListSnapshots().snapshots;
-    const auto first = std::ranges::find(list, request.snapshot_id, &SnapshotInfo::id);
-    const auto end = std::ranges::find(list, request.end_snapshot_id, &SnapshotInfo::id);
-    if (first < end && end != list.end()) return end->marker.seq;
-    return MakeError(ErrorCode::kNotFound, "the replica has no snapshot {:016x} after {:016x}",
-                     request.end_snapshot_id, request.snapshot_id);
-  };
-  Result<uint64_t> end_seq = find_end_seq();
+  if (request.end_seq == 0) co_return MakeError(ErrorCode::kInvalidArgument, "end_seq is 0");
+  const Status prepared = co_await PrepareRead(request.snapshot_id, request.end_seq - 1);
+  if (!prepared) co_return std::unexpected(prepared.error());
+  co_return co_await ListBlocks(request.snapshot_id, request.end_seq, request.first_block);
+}
+
+Result<uint64_t> SnapshotService::FindEndSeq(const ListSnapshotBlocksRequest& request) const {
+  const std::vector<SnapshotInfo> list = snapshots_.ListSnapshots().snapshots;
+  const auto base = std::ranges::find(list, request.base_snapshot_id, &SnapshotInfo::id);
+  const auto end = std::ranges::find(list, request.snapshot_id, &SnapshotInfo::id);
+  if (base < end && end != list.end()) return end->marker.seq;
+  return MakeError(ErrorCode::kNotFound, "the replica has no snapshot {:016x} after {:016x}",
+                   request.snapshot_id, request.base_snapshot_id);
+}
+
+Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotBlocksRequest request) {
+  const Status prepared = co_await PrepareRead(request.snapshot_id);
+  if (!prepared) co_return std::unexpected(prepared.error());
+  if (request.base_snapshot_id == 0)
+    co_return co_await ListBlocks(request.snapshot_id, std::nullopt, request.first_block);
+  Result<uint64_t> end_seq = FindEndSeq(request);
   if (!end_seq) co_return std::unexpected(end_seq.error());
-  const uint64_t end_block = std::max(core_.log.GetBlockCount(), request.first_block + 1);
-  Result<BlockList> changed = co_await snapshots_.ListChangedBlocks(request.snapshot_id, *end_seq,
-                                                                    request.first_block, end_block);
-  if (!changed) co_return std::unexpected(changed.error());
-  if (end_seq = find_end_seq(); !end_seq) co_return std::unexpected(end_seq.error());
-  if (status = core_.CheckCanServeData(); !status) co_return std::unexpected(status.error());
-  if (changed->end_block == end_block) changed->end_block = kMaxVolumeBlocks;
-  co_return ListBlocksReply{.blocks = std::move(*changed)};
+  Result<ListBlocksReply> reply =
+      co_await ListBlocks(request.base_snapshot_id, *end_seq, request.first_block);
+  // A deletion of the later snapshot would have moved the end.
+  if (end_seq = FindEndSeq(request); !end_seq) co_return std::unexpected(end_seq.error());
+  co_return reply;
 }
 
 Task<Result<ReadBlocksReply>> SnapshotService::Answer(ReadSnapshotRequest request) {
   if (Status valid = ValidateReadRanges(request.ranges, core_.log.GetBlockCount()); !valid)
     co_return std::unexpected(valid.error());
-  Status status = keeper_.CheckCanServeSnapshots();
-  if (status) status = co_await FlushThrough(0);
-  if (!status) co_return std::unexpected(status.error());
+  const Status prepared = co_await PrepareRead(request.snapshot_id);
+  if (!prepared) co_return std::unexpected(prepared.error());
   Result<BlockData> data = co_await keeper_.ReadBlocks(request.snapshot_id, request.ranges);
   if (!data) co_return std::unexpected(data.error());
   co_return ReadBlocksReply{.data = std::move(*data)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/snapshot_messages.h"
 #include "replica/replica_core.h"
@@ -15,11 +16,19 @@ class SnapshotService {
 
   Task<Result<ListSnapshotsReply>> Answer(ListSnapshotsRequest request);
   Task<Result<ListBlocksReply>> Answer(ListSnapshotChangesRequest request);
+  Task<Result<ListBlocksReply>> Answer(ListSnapshotBlocksRequest request);
   Task<Result<ReadBlocksReply>> Answer(ReadSnapshotRequest request);
 
  private:
-  // Resumes when the entries up to `seq`, and every committed marker, are flushed.
+  // Resumes when the entries up to `seq` are flushed.
   Task<Status> FlushThrough(uint64_t seq);
+  // Resumes when the marker of `snapshot_id` is flushed too, if it is committed.
+  Task<Status> PrepareRead(uint64_t snapshot_id, uint64_t seq = 0);
+  // Returns the seq of the marker at which a list of changes ends.
+  Result<uint64_t> FindEndSeq(const ListSnapshotBlocksRequest& request) const;
+  // Without `end_seq`, it lists the blocks that have data.
+  Task<Result<ListBlocksReply>> ListBlocks(uint64_t snapshot_id, std::optional<uint64_t> end_seq,
+                                           uint64_t first_block);
 
   ReplicaCore& core_;
   SnapshotKeeper& keeper_;

@@ -115,7 +115,7 @@ class ReplicaLog {
   virtual void Release(uint64_t seq) = 0;
   // Drops the entries above `last_seq`, which is at least the commit seq.
   virtual void Truncate(uint64_t last_seq) = 0;
-  // `metadata` has at most 16 KiB.
+  // `metadata` has at most 31 KiB.
   virtual void SetMetadata(ByteSpan metadata) = 0;
   virtual void SetSuspect(bool is_suspect) = 0;
   // A suspect replica reserves only what it has allocated. Fails with kNoSpace if the store could

@@ -8,6 +8,8 @@
 
 #include "base/checksum.h"
 #include "io/concurrency.h"
+#include "protocol/block_ranges.h"
+#include "store/block_set.h"
 #include "store/snapshot_io.h"
 
 namespace walbd {
@@ -17,6 +19,7 @@ constexpr size_t kMaxConcurrentPageReads = 32;
 // These bound the time of one page of changed blocks.
 constexpr uint64_t kMaxListedChanges = uint64_t{1} << 20;
 constexpr size_t kMaxListedChangeRanges = 8192;
+constexpr uint64_t kMaxLocatedBlocks = 16 * kExtentBlocks;  // For one page of allocated blocks.
 
 // The blocks to look up in one page of an index.
 struct PageLookup {
@@ -31,6 +34,8 @@ class SnapshotRead {
   SnapshotRead(SnapshotAccess& access, uint64_t snapshot_id)
       : access_(access), snapshot_id_(snapshot_id) {}
 
+  // Returns the locations of the blocks. They are valid until the caller waits.
+  Task<Result<std::vector<PreservedBlock>>> LocateBlocks(std::span<const BlockRange> ranges);
   Task<Result<BlockData>> Run(std::span<const BlockRange> ranges);
 
  private:
@@ -73,9 +78,8 @@ Task<> SnapshotRead::LookUpBlocks(const PageLookup& lookup) {
   }
 }
 
-// The flusher may preserve and overwrite a block during any wait. So the last search of the deltas
-// and the start of the device reads are one step.
-Task<Result<BlockData>> SnapshotRead::Run(std::span<const BlockRange> ranges) {
+Task<Result<std::vector<PreservedBlock>>> SnapshotRead::LocateBlocks(
+    std::span<const BlockRange> ranges) {
   const ReplicaRecord& replica = access_.GetReplica();
   for (const BlockRange& range : ranges) AddRange(region_blocks_, range);
   for (bool has_tried_checksums = false;;) {
@@ -97,10 +101,18 @@ Task<Result<BlockData>> SnapshotRead::Run(std::span<const BlockRange> ranges) {
                                                       : entries_.at(block));
     }
   }
-  core_.statistics.read_blocks += blocks.size();
-  const Buffer payload = Buffer::Allocate(blocks.size() * kBlockSize);
-  co_await ReadPreservedBlocks(core_, blocks, payload);
-  co_return VerifyBlocks(blocks, payload);
+  co_return blocks;
+}
+
+// The flusher may preserve and overwrite a block during any wait. So the last search of the deltas
+// and the start of the device reads are one step.
+Task<Result<BlockData>> SnapshotRead::Run(std::span<const BlockRange> ranges) {
+  Result<std::vector<PreservedBlock>> blocks = co_await LocateBlocks(ranges);
+  if (!blocks) co_return std::unexpected(blocks.error());
+  core_.statistics.read_blocks += blocks->size();
+  const Buffer payload = Buffer::Allocate(blocks->size() * kBlockSize);
+  co_await ReadPreservedBlocks(core_, *blocks, payload);
+  co_return VerifyBlocks(*blocks, payload);
 }
 
 BlockData SnapshotRead::VerifyBlocks(std::span<const PreservedBlock> blocks,
@@ -167,6 +179,30 @@ Task<Result<BlockData>> ReadSnapshotBlocks(SnapshotAccess& access, uint64_t snap
     }
     co_return data;
   }
+}
+
+// A block that is in no delta and in no mapped extent is a hole, so a page starts at the first
+// other.
+Task<Result<BlockList>> ListSnapshotAllocation(SnapshotAccess& access, uint64_t snapshot_id,
+                                               uint64_t first_block, uint64_t end_block) {
+  const Result<DeltaList> deltas = co_await LoadReadDeltas(access, snapshot_id);
+  if (!deltas) co_return std::unexpected(deltas.error());
+  uint64_t start_block = end_block;
+  if (const auto index = access.GetReplica().extents.FindNextIndex(first_block / kExtentBlocks))
+    start_block = std::clamp(uint64_t{*index} * kExtentBlocks, first_block, end_block);
+  for (const DeltaPointer& delta : *deltas) {
+    start_block = std::min(
+        start_block, FindNextBlock(delta->index->GetBlocks(), first_block).value_or(end_block));
+  }
+  BlockList list{.end_block = std::min(end_block, start_block + kMaxLocatedBlocks)};
+  const BlockRange range{start_block, static_cast<uint32_t>(list.end_block - start_block)};
+  SnapshotRead read(access, snapshot_id);
+  const Result<std::vector<PreservedBlock>> blocks = co_await read.LocateBlocks({&range, 1});
+  if (!blocks) co_return std::unexpected(blocks.error());
+  for (const PreservedBlock& block : *blocks) {
+    if (block.checksum != kHoleChecksum) AppendBlock(list.ranges, block.block);
+  }
+  co_return list;
 }
 
 Task<Result<BlockList>> ListSnapshotChanges(SnapshotAccess& access, uint64_t snapshot_id,

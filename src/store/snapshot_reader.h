@@ -17,6 +17,8 @@ Task<Result<DeltaList>> LoadReadDeltas(SnapshotAccess& access, uint64_t snapshot
 Task<Result<BlockData>> ReadSnapshotBlocks(SnapshotAccess& access, uint64_t snapshot_id,
                                            std::vector<BlockRange> ranges);
 
+Task<Result<BlockList>> ListSnapshotAllocation(SnapshotAccess& access, uint64_t snapshot_id,
+                                               uint64_t first_block, uint64_t end_block);
 Task<Result<BlockList>> ListSnapshotChanges(SnapshotAccess& access, uint64_t snapshot_id,
                                             uint64_t end_seq, uint64_t first_block,
                                             uint64_t end_block);

@@ -31,8 +31,10 @@ class SnapshotSet {
   virtual bool HasHadMarker() const = 0;
   virtual uint64_t GetFlushedSeq() const = 0;
   virtual bool HasUnflushedMarker() const = 0;     // A committed one.
-  virtual uint64_t GetLastGeneration() const = 0;  // That of SnapshotList::last_marker.
+  virtual uint64_t GetLastGeneration() const = 0;  // The highest of a committed marker.
   virtual SnapshotList ListSnapshots() const = 0;
+  // Also lists the snapshots whose markers are committed and not yet flushed.
+  virtual SnapshotList ListCommittedSnapshots() const = 0;
   // Fails with kNoSpace if the store could not reserve what another snapshot may come to preserve.
   virtual Status CheckReservation() const = 0;
 
@@ -44,6 +46,10 @@ class SnapshotSet {
   // Without such a snapshot, the list reaches at least to the flushed seq. The page may end early.
   virtual Task<Result<BlockList>> ListChangedBlocks(uint64_t snapshot_id, uint64_t end_seq,
                                                     uint64_t first_block, uint64_t end_block) = 0;
+  // Lists the blocks in [first_block, end_block) that ReadBlocks returns with data or as damaged.
+  // The page may end early.
+  virtual Task<Result<BlockList>> ListAllocatedBlocks(uint64_t snapshot_id, uint64_t first_block,
+                                                      uint64_t end_block) = 0;
   // Needs no free extent. The space returns in the background. An unknown id is no error.
   virtual Task<> DeleteSnapshot(uint64_t snapshot_id) = 0;
   // Replaces the preserved blocks that ReadBlocks returns for `ranges` with `data`, a peer's result

@@ -98,6 +98,40 @@ SnapshotList StoredSnapshotSet::ListSnapshots() const {
                             : SnapshotList();
 }
 
+std::vector<LogEntry> StoredSnapshotSet::ListUnpreservedMarkers() const {
+  std::vector<LogEntry> markers;
+  const SnapshotState& state = *replica_.snapshots;
+  for (uint64_t seq = state.FindMarkerAfter(std::max(state.preserved_seq, replica_.flushed_seq));
+       seq <= replica_.commit_seq; seq = state.FindMarkerAfter(seq)) {
+    markers.push_back(replica_.GetEntry(seq).entry);
+  }
+  return markers;
+}
+
+uint64_t StoredSnapshotSet::GetLastGeneration() const {
+  if (!replica_.snapshots) return 0;
+  uint64_t generation = replica_.snapshots->last_marker.generation;
+  for (const LogEntry& marker : ListUnpreservedMarkers())
+    generation = std::max(generation, marker.generation);
+  return generation;
+}
+
+// It applies the rule of SnapshotEditor::AddMarker.
+SnapshotList StoredSnapshotSet::ListCommittedSnapshots() const {
+  if (!replica_.snapshots) return {};
+  SnapshotList list = replica_.snapshots->ListSnapshots(replica_.commit_seq);
+  for (const LogEntry& marker : ListUnpreservedMarkers()) {
+    if (marker.generation <= list.last_marker.generation ||
+        std::ranges::count(list.snapshots, GetSnapshotId(marker), &SnapshotInfo::id) > 0 ||
+        list.snapshots.size() >= kMaxStoredSnapshots) {
+      continue;
+    }
+    list.last_marker = {marker.position.seq, marker.generation};
+    list.snapshots.push_back({GetSnapshotId(marker), list.last_marker, /*is_complete=*/true});
+  }
+  return list;
+}
+
 // The last snapshot stops growing, so the new one takes over the rest of its reservation.
 Status StoredSnapshotSet::CheckReservation() const {
   uint64_t extent_count =
@@ -116,6 +150,12 @@ Task<Result<BlockList>> StoredSnapshotSet::ListChangedBlocks(uint64_t snapshot_i
                                                              uint64_t first_block,
                                                              uint64_t end_block) {
   return ListSnapshotChanges(access_, snapshot_id, end_seq, first_block, end_block);
+}
+
+Task<Result<BlockList>> StoredSnapshotSet::ListAllocatedBlocks(uint64_t snapshot_id,
+                                                               uint64_t first_block,
+                                                               uint64_t end_block) {
+  return ListSnapshotAllocation(access_, snapshot_id, first_block, end_block);
 }
 
 Task<> StoredSnapshotSet::DeleteSnapshot(uint64_t snapshot_id) {

@@ -22,14 +22,15 @@ class StoredSnapshotSet final : public SnapshotSet {
   bool HasHadMarker() const override { return replica_.snapshots != nullptr; }
   uint64_t GetFlushedSeq() const override { return replica_.base.flushed_seq; }
   bool HasUnflushedMarker() const override;
-  uint64_t GetLastGeneration() const override {
-    return replica_.snapshots ? replica_.snapshots->last_marker.generation : 0;
-  }
+  uint64_t GetLastGeneration() const override;
+  SnapshotList ListCommittedSnapshots() const override;
   SnapshotList ListSnapshots() const override;
   Status CheckReservation() const override;
   Task<Result<BlockData>> ReadBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges) override;
   Task<Result<BlockList>> ListChangedBlocks(uint64_t snapshot_id, uint64_t end_seq,
                                             uint64_t first_block, uint64_t end_block) override;
+  Task<Result<BlockList>> ListAllocatedBlocks(uint64_t snapshot_id, uint64_t first_block,
+                                              uint64_t end_block) override;
   Task<> DeleteSnapshot(uint64_t snapshot_id) override;
   Task<Status> RepairBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
                             BlockData data) override;
@@ -42,6 +43,8 @@ class StoredSnapshotSet final : public SnapshotSet {
   Task<Status> CompleteImport(uint64_t snapshot_id, ImportToken token) override;
 
  private:
+  // Returns the committed markers that have no delta yet, in order.
+  std::vector<LogEntry> ListUnpreservedMarkers() const;
   // Returns the delta of the snapshot, with its index loaded.
   Task<Result<DeltaPointer>> LoadDelta(uint64_t snapshot_id);
 

@@ -296,8 +296,13 @@ void Replicator::OnSendTimer() {
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
-  if (layout_.settings.snapshots.requested_id != 0) NumberMarker();
-  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite()) {
+  bool is_held = false;
+  if (layout_.settings.snapshots.requested_id != 0) {
+    NumberMarker();
+    is_held = hold_timer_.IsPending();
+  }
+  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite() &&
+      !is_held) {
     NumberEntries();
   }
   third_copy_delay_.Update();
@@ -316,6 +321,8 @@ void Replicator::NumberMarker() {
     return;
   marker_generation_ = request.request_generation;
   loop_.CountEvent("writer.marker_appended");
+  hold_timer_.Stop();
+  if (request.hold_duration_ms > 0) hold_timer_.Start(request.hold_duration_ms * 1ms);
   // The command that waits for the snapshot learns of the commit from the members.
   const auto on_committed = [this](const Status& /*status*/) {
     for (const auto& member : members_) member->ExpediteMarks();

@@ -107,6 +107,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   Attacher attacher_;
   Timer send_timer_;
   Timer marks_timer_;
+  // See SnapshotSettings::hold_duration_ms.
+  Timer hold_timer_{loop_, [this] { send_timer_.Defer(); }};
 };
 
 }  // namespace walbd

@@ -43,6 +43,12 @@ class Volume {
   // Returns consecutive extents that cover a nonempty prefix of the range.
   virtual void GetAllocation(uint64_t offset, uint64_t size,
                              Callback<std::vector<AllocationExtent>> done) = 0;
+  // Only for the session of a snapshot. Like GetAllocation, but a hole is a range that has not
+  // changed since an older snapshot. It fails if that is deleted.
+  virtual void GetChanges(uint64_t /*base_snapshot_id*/, uint64_t /*offset*/, uint64_t /*size*/,
+                          Callback<Result<std::vector<AllocationExtent>>> done) {
+    done(MakeError(ErrorCode::kUnsupported, "the export is not a snapshot"));
+  }
 };
 
 }  // namespace walbd

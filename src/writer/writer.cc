@@ -10,6 +10,7 @@
 #include "writer/holder_writer.h"
 #include "writer/partial_writer.h"
 #include "writer/replicator.h"
+#include "writer/snapshot_volume.h"
 #include "writer/write_sequencer.h"
 
 namespace walbd {
@@ -265,6 +266,7 @@ std::vector<VmIdentity> ListExitedVms(
 }
 
 std::unique_ptr<Writer> Writer::Create(StoreClient& client, WriterOptions options) {
+  if (options.snapshot_id != 0) return CreateSnapshotVolume(client, std::move(options));
   if (!options.command) {
     if (options.holder) return CreateHolderWriter(client, std::move(options));
     if (options.mode == AttachMode::kClient &&

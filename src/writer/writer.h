@@ -33,6 +33,7 @@ struct WriterOptions {
   bool expects_writes = false;
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;
+  uint64_t snapshot_id = 0;  // If not 0, the session reads that snapshot. See snapshot_volume.h.
   RetentionAccount* retention_account = nullptr;  // Optional. It outlives the writer.
 
   // Requests may be submitted from now on. Without a quorum the writer keeps trying, and neither

@@ -1,16 +1,7 @@
 """`walbd snapshot` and `volume export --snapshot`, on a volume that a client keeps attached."""
 
-import json
-import random
-
-from harness.cluster import BLOCK_SIZE, MIB
+from harness.snapshots import VOLUME_SIZE, ModelVolume, get_uri, list_snapshots
 from harness.volume import connect
-
-VOLUME_SIZE = 32 * MIB
-
-
-def list_snapshots(cluster):
-    return json.loads(cluster.run("snapshot", "list", "disk", "--json").stdout)
 
 
 def export_snapshot(cluster, directory, name):
@@ -19,29 +10,15 @@ def export_snapshot(cluster, directory, name):
     return path.read_bytes()
 
 
-def change_content(handle, content, generator):
-    for _ in range(300):
-        offset = generator.randrange(VOLUME_SIZE // BLOCK_SIZE) * BLOCK_SIZE
-        content[offset:offset + BLOCK_SIZE] = data = generator.randbytes(BLOCK_SIZE)
-        handle.pwrite(data, offset)
-    offset = generator.randrange(20) * MIB
-    content[offset:offset + 9 * MIB] = bytes(9 * MIB)
-    handle.trim(9 * MIB, offset)
-
-
 def test_snapshots_keep_their_content_through_writes_and_a_node_failure(cluster, directory):
-    cluster.run("volume", "create", "disk", "--size", VOLUME_SIZE)
-    generator = random.Random(1)
-    content = bytearray(generator.randbytes(24 * MIB)) + bytes(8 * MIB)
-    expected = {}
-    with connect(cluster.run("volume", "uri", "disk").stdout.strip()) as handle:
-        handle.pwrite(bytes(content[:24 * MIB]), 0)
+    model = ModelVolume(cluster)
+    with connect(get_uri(cluster, "disk")) as handle:
+        model.write(handle, 0, 6144)
         for name in ("first", "second", "third"):
             if name == "third":
                 cluster.kill("node0")
-            cluster.run("snapshot", "create", "disk", name)
-            expected[name] = bytes(content)
-            change_content(handle, content, generator)
+            model.create_snapshot(name)
+            model.change_randomly(handle)
         cluster.run("snapshot", "delete", "disk", "second", "--yes")
         cluster.start("node0")
         cluster.wait_until(lambda: [snapshot["copy_count"] for snapshot in list_snapshots(cluster)]
@@ -49,7 +26,7 @@ def test_snapshots_keep_their_content_through_writes_and_a_node_failure(cluster,
         cluster.kill("node1")
         cluster.kill("node2")
         for name in ("first", "third"):
-            assert export_snapshot(cluster, directory, name) == expected[name], name
+            assert export_snapshot(cluster, directory, name) == model.snapshots[name], name
 
 
 def test_bad_names_are_refused(cluster, directory):
@@ -60,6 +37,9 @@ def test_bad_names_are_refused(cluster, directory):
         ("has no snapshot weekly", "snapshot", "delete", "disk", "weekly", "--yes"),
         ("has no snapshot weekly", "volume", "export", "disk", directory / "x", "--snapshot",
          "weekly"),
+        ("NAME is required", "snapshot", "create", "disk"),
+        ("named twice", "snapshot", "create", "disk", "disk", "weekly"),
+        ("other", "snapshot", "create", "disk", "other", "weekly"),
         ("--yes", "snapshot", "delete", "disk", "daily"),
     ]:
         result = cluster.run(*arguments, check=False)

@@ -126,7 +126,7 @@ Result<Target> TargetSet::CreateVolumeTarget(const TargetOptions& options,
   const std::vector<std::string>& gateways = options.gateway_names;
   const std::string gateway = gateways.empty() ? "" : gateways[targets_.size() % gateways.size()];
   if (!options.uses_vhost_user) {
-    const Result<std::string> uri = cluster_->GetVolumeUri(name, gateway);
+    const Result<std::string> uri = cluster_->GetVolumeUri({name}, gateway);
     if (!uri) return std::unexpected(uri.error());
     return CreateNbdTarget(name, *uri);
   }

@@ -144,12 +144,8 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   if (!volume) return std::unexpected(volume.error());
   Result<SnapshotRecord> snapshot;
   if (is_snapshot) {
-    snapshot = FindSnapshotRecord(volume->record, arguments.snapshot_name);
+    snapshot = FindSnapshot(*layout, arguments.snapshot_name);
     if (!snapshot) return std::unexpected(snapshot.error());
-    if (snapshot->id == volume->record.layout.settings.snapshots.requested_id) {
-      return MakeError(ErrorCode::kConflict, "the creation of snapshot {} has not finished",
-                       snapshot->name);
-    }
     layout->size_bytes = snapshot->size_bytes;
   } else if (!HasQuorum(*volume, CanVote)) {
     fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);

@@ -34,6 +34,7 @@ struct VolumeArguments {
   ExportAccess access = ExportAccess::kReadWrite;
   bool requires_tcp = false;
   std::string attachment_name;
+  std::string snapshot_name;
   bool is_confirmed = false;
   bool ignores_unreachable = false;
   bool is_forced = false;
@@ -164,8 +165,11 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<std::string> uri =
-      client.GetVolumeUri(arguments.name, arguments.gateway_name, arguments.requires_tcp,
-                          arguments.access, arguments.attachment_name);
+      client.GetVolumeUri({.volume_name = arguments.name,
+                           .access = arguments.access,
+                           .attachment_name = arguments.attachment_name,
+                           .snapshot_name = arguments.snapshot_name},
+                          arguments.gateway_name, arguments.requires_tcp);
   if (!uri) return std::unexpected(uri.error());
   PrintResult({{"uri", *uri}}, *uri + "\n");
   return {};
@@ -333,6 +337,10 @@ void AddVolumeCommands(CommandLine& command_line) {
                  "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(uri, arguments->access);
   AddAttachmentOption(uri, arguments->attachment_name);
+  AddNameOption(uri, "--snapshot", arguments->snapshot_name, "snapshot",
+                "Read this snapshot. The volume may be attached")
+      ->type_name("NAME")
+      ->excludes("--live", "--attachment");
   uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
 }
 

@@ -32,7 +32,7 @@ bool IsWriteCommand(Command command) {
 
 // Returns nothing for an unknown command. Every write is durable when it completes, so FUA has no
 // effect. NO_HOLE has none because the cluster, not the block, holds the space reservation.
-std::optional<uint16_t> GetPermittedFlags(Command command, Features features) {
+std::optional<uint16_t> GetPermittedFlags(Command command, const Features& features) {
   switch (command) {
     case Command::kRead:
       return kCommandFua | (features.has_structured_replies ? kCommandDontFragment : 0);
@@ -57,7 +57,7 @@ Connection::Connection(const Context& context, std::unique_ptr<Stream> stream,
     : ExportConnection(context),
       stream_(std::move(stream)),
       export_name_(std::move(export_name)),
-      features_(features),
+      features_(std::move(features)),
       tls_peer_(stream_->GetTlsPeer()),
       pause_timer_(context.loop, [this] { OnPauseTimer(); }),
       hang_up_timer_(context.loop, [this] { PollHangUp(); }) {
@@ -297,15 +297,11 @@ void Connection::HandleRequest(const Header& header, Buffer payload) {
                               [this, index = TrackWrite(header, RequestKind::kZeroing, Buffer())](
                                   const Status& status) { OnWriteDone(index, status); });
       break;
-    case Command::kBlockStatus: {
-      const size_t max_count = GetMaxExtentCount(header.flags);
-      const size_t index = TrackRequest(header, RequestKind::kBlockStatus, GetPayloadSize(header));
-      GetVolume().GetAllocation(header.offset, header.size,
-                                [this, index, max_count](const auto& extents) {
-                                  OnAllocationDone(index, max_count, extents);
-                                });
+    case Command::kBlockStatus:
+      ContinueBlockStatus(
+          TrackRequest(header, RequestKind::kBlockStatus, GetPayloadSize(header)),
+          std::max<size_t>(1, GetMaxExtentCount(header.flags) / features_.CountContexts()), {});
       break;
-    }
     case Command::kFlush:  // Every completed write is already durable.
     case Command::kCache:
       SendSimpleReply(header.cookie, ReplyError::kNone);
@@ -343,7 +339,7 @@ std::optional<Connection::Rejection> Connection::Validate(const Header& header) 
         features_.has_structured_replies ? ReplyError::kOverflow : ReplyError::kInvalid,
         fmt::format("a read of {} bytes exceeds the maximum of {}", header.size, kMaxRequestSize)};
   }
-  if (header.command == Command::kBlockStatus && !features_.has_allocation_context) {
+  if (header.command == Command::kBlockStatus && features_.CountContexts() == 0) {
     return reject("no metadata context was negotiated for this export");
   }
   return std::nullopt;
@@ -437,17 +433,47 @@ void Connection::FailRequest(uint64_t cookie, Rejection rejection) {
   }
 }
 
-void Connection::OnAllocationDone(size_t index, size_t max_extent_count,
-                                  const std::vector<AllocationExtent>& extents) {
+void Connection::ContinueBlockStatus(size_t index, size_t max_extent_count,
+                                     std::vector<std::vector<AllocationExtent>> replies) {
+  const size_t missing_count = features_.CountContexts() - replies.size();
+  if (missing_count == 0 || IsClosed()) return ReplyToBlockStatus(index, replies);
+  auto on_extents = [this, index, max_extent_count, replies = std::move(replies)](
+                        Result<std::vector<AllocationExtent>> extents) mutable {
+    if (!extents) {
+      if (const std::optional<Request> request = FinishRequest(index))
+        SendError(request->tag, ReplyError::kIo, extents.error().message);
+      return;
+    }
+    WALBD_CHECK(!extents->empty());
+    extents->resize(std::min(extents->size(), max_extent_count));
+    replies.push_back(std::move(*extents));
+    ContinueBlockStatus(index, max_extent_count, std::move(replies));
+  };
+  const Request& request = GetRequest(index);
+  const std::vector<uint64_t>& base_ids = features_.base_snapshot_ids;
+  missing_count > base_ids.size()
+      ? GetVolume().GetAllocation(request.offset, request.size, std::move(on_extents))
+      : GetVolume().GetChanges(base_ids[base_ids.size() - missing_count], request.offset,
+                               request.size, std::move(on_extents));
+}
+
+void Connection::ReplyToBlockStatus(size_t index,
+                                    const std::vector<std::vector<AllocationExtent>>& replies) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
-  WALBD_CHECK(!extents.empty());
-  const auto reported = std::span(extents).first(std::min(extents.size(), max_extent_count));
-  SendChunk(request->tag, ChunkType::kBlockStatus, reported.size() * kExtentSize,
-            kAllocationContextId);
-  for (const AllocationExtent& extent : reported) {
-    SendFields(*stream_, static_cast<uint32_t>(extent.size),
-               extent.is_hole ? kStateHole | kStateZero : 0U);
+  uint32_t context_id = kAllocationContextId + (features_.has_allocation_context ? 0 : 1);
+  for (const std::vector<AllocationExtent>& extents : replies) {
+    const bool is_allocation = context_id == kAllocationContextId;
+    const uint32_t hole_state = is_allocation ? kStateHole | kStateZero : 0;
+    const uint32_t data_state = is_allocation ? 0 : kStateDirty;
+    const uint16_t flags = &extents == &replies.back() ? kChunkDone : 0;
+    const auto size = static_cast<uint32_t>(sizeof(context_id) + extents.size() * kExtentSize);
+    SendFields(*stream_, kStructuredReplyMagic, flags, ChunkType::kBlockStatus, request->tag, size,
+               context_id++);
+    for (const AllocationExtent& extent : extents) {
+      SendFields(*stream_, static_cast<uint32_t>(extent.size),
+                 extent.is_hole ? hole_state : data_state);
+    }
   }
   SetUnsentBytes(stream_->GetQueuedBytes());
 }

@@ -106,8 +106,10 @@ class Connection final : public ExportConnection, private StreamHandler {
   void ReplyToWrite(size_t index, const Status& status);
   // The reply to a split request waits for its last part.
   void FailRequest(uint64_t cookie, Rejection rejection);
-  void OnAllocationDone(size_t index, size_t max_extent_count,
-                        const std::vector<AllocationExtent>& extents);
+  // Queries the first context that `replies` lacks, or sends the reply if it has all.
+  void ContinueBlockStatus(size_t index, size_t max_extent_count,
+                           std::vector<std::vector<AllocationExtent>> replies);
+  void ReplyToBlockStatus(size_t index, const std::vector<std::vector<AllocationExtent>>& replies);
 
   void SendData(BufferList data, size_t expected_size);
   void SendSimpleReply(uint64_t cookie, ReplyError error);

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "gateway/nbd/connection.h"
+#include "gateway/nbd/meta_contexts.h"
 
 namespace walbd::nbd {
 namespace {
@@ -105,7 +107,6 @@ void Negotiation::StartTls(size_t unread_size) {
   awaits_tls_ = false;
   // What was negotiated in plaintext does not carry over.
   features_ = {};
-  allocation_context_export_name_.reset();
   timeout_timer_.Start(kClientTimeout);
 }
 
@@ -157,7 +158,7 @@ Task<> Negotiation::DispatchOption(Buffer data) {
       break;
     case Option::kListMetaContext:
     case Option::kSetMetaContext:
-      HandleMetaContext(data);
+      co_await HandleMetaContext(data);
       break;
     default:
       SendError(OptionReply::kErrorUnsupported,
@@ -224,29 +225,45 @@ void Negotiation::HandleStructuredReply(const Buffer& data) {
   SendReply(OptionReply::kAck);
 }
 
-void Negotiation::HandleMetaContext(const Buffer& data) {
+Task<> Negotiation::HandleMetaContext(Buffer data) {
   const bool is_list = option_ == Option::kListMetaContext;
-  if (!is_list) allocation_context_export_name_.reset();
+  if (!is_list) features_ = {features_.has_structured_replies};
   FieldReader reader(data.span());
-  const std::string_view name = reader.ReadString();
+  const std::string name(reader.ReadString());
   const auto query_count = reader.Read<uint32_t>();
-  bool has_match = is_list && query_count == 0;
-  for (uint32_t index = 0; index < query_count && !reader.HasOverrun(); ++index) {
-    const std::string_view query = reader.ReadString();
-    has_match = has_match || query == kAllocationContextName || (is_list && query == "base:");
-  }
+  std::vector<std::string_view> queries;
+  while (queries.size() < query_count && !reader.HasOverrun())
+    queries.push_back(reader.ReadString());
   if (!reader.IsComplete()) {
     SendError(OptionReply::kErrorInvalid, "the option's fields do not match its length");
-    return;
+    co_return;
   }
   if (!is_list && !features_.has_structured_replies) {
     SendError(OptionReply::kErrorInvalid, "metadata contexts require structured replies");
-    return;
+    co_return;
   }
-  if (has_match) {
-    if (!is_list) allocation_context_export_name_ = name;
-    SendReply(OptionReply::kMetaContext, is_list ? 0U : kAllocationContextId,
-              kAllocationContextName);
+  const std::string snapshot_name = ExportName::Parse(name).value_or(ExportName()).snapshot_name;
+  Result<ExportInfo> info;
+  if (!snapshot_name.empty()) {
+    const ExportClient client{name, process_id_};
+    info = co_await provider_.GetInfo(client);
+  }
+  if (!info) co_return SendProviderError(info.error());
+  if (!is_list) context_export_name_ = name;
+  for (const MetaContext& context :
+       ListMetaContexts(info->layout.settings.snapshots, snapshot_name)) {
+    const auto matches = [&](std::string_view query) {
+      return MatchesQuery(context, query, is_list);
+    };
+    if (!(is_list && queries.empty()) && std::ranges::none_of(queries, matches)) continue;
+    uint32_t context_id = 0;
+    if (!is_list) {
+      features_.has_allocation_context |= context.base_snapshot_id == 0;
+      if (context.base_snapshot_id != 0)
+        features_.base_snapshot_ids.push_back(context.base_snapshot_id);
+      context_id = kAllocationContextId + features_.base_snapshot_ids.size();
+    }
+    SendReply(OptionReply::kMetaContext, context_id, context.name);
   }
   SendReply(OptionReply::kAck);
 }
@@ -268,7 +285,7 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
                               });
     co_return fenced->info;
   }
-  features_.has_allocation_context = allocation_context_export_name_ == name;
+  if (context_export_name_ != name) features_ = {features_.has_structured_replies};
   export_name_ = std::move(name);
   handle_ = std::move(*handle);
   co_return handle_->GetInfo();

@@ -49,7 +49,7 @@ class Negotiation : private StreamHandler {
   Task<> HandleList(Buffer data);
   Task<> HandleInfoOrGo(Buffer data);
   void HandleStructuredReply(const Buffer& data);
-  void HandleMetaContext(const Buffer& data);
+  Task<> HandleMetaContext(Buffer data);
   // On success, the stream goes to the export when the current option has been handled.
   Task<Result<ExportInfo>> OpenExport(std::string name);
 
@@ -77,8 +77,8 @@ class Negotiation : private StreamHandler {
   std::optional<uint32_t> client_flags_;
   Option option_{};  // The last one received.
   Features features_;
-  std::optional<std::string> allocation_context_export_name_;
-  std::string export_name_;  // Of `handle_`.
+  std::string context_export_name_;  // That for which `features_` has metadata contexts.
+  std::string export_name_;          // Of `handle_`.
   std::unique_ptr<ExportHandle> handle_;
   std::optional<FencedResponder> fenced_responder_;  // Handles the stream in place of an export.
   Timer timeout_timer_;

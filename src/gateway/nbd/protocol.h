@@ -11,6 +11,7 @@
 #include <string_view>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "base/buffer.h"
 #include "io/stream.h"
@@ -52,7 +53,9 @@ inline constexpr uint16_t kCommandFastZero = 1 << 4;
 inline constexpr uint16_t kChunkDone = 1 << 0;
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
 inline constexpr uint32_t kAllocationContextId = 1;  // The server's choice.
+inline constexpr uint32_t kStateDirty = 1 << 0;
 inline constexpr uint32_t kStateHole = 1 << 0;
 inline constexpr uint32_t kStateZero = 1 << 1;
 
@@ -108,6 +111,12 @@ enum class ReplyError : uint32_t {
 struct Features {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  // The snapshots whose dirty bitmaps are selected. Their context ids follow kAllocationContextId.
+  std::vector<uint64_t> base_snapshot_ids;
+
+  size_t CountContexts() const {
+    return (has_allocation_context ? 1 : 0) + base_snapshot_ids.size();
+  }
 };
 
 template <typename T>

@@ -18,6 +18,9 @@ struct SavedNbdState {
     visit(self.features.has_structured_replies, self.features.has_allocation_context,
           self.unconsumed_bytes, self.unsent_bytes);
   }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(245, self.features.base_snapshot_ids);
+  }
 };
 
 }  // namespace walbd

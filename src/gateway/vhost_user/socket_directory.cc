@@ -114,7 +114,8 @@ void SocketDirectory::UpdateAllSockets() {
 
 void SocketDirectory::UpdateSocket(const fs::path& file_name) {
   const std::string export_name = file_name.stem();
-  if (file_name.extension() != kSocketExtension || !ExportName::Parse(export_name)) return;
+  const Result<ExportName> name = ExportName::Parse(export_name);
+  if (file_name.extension() != kSocketExtension || !name || !name->snapshot_name.empty()) return;
   if (const Status status = UpdateListener(export_name); !status) {
     spdlog::warn("volume {}: no vhost-user socket: {}", export_name, status.error().message);
   }

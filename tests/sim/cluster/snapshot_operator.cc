@@ -76,14 +76,12 @@ Task<Status> SnapshotOperator::Delete(Snapshot& snapshot) {
   Catalog catalog(cluster_.GetAdminAccess().metadata);
   const Result<VolumeRecord> record = co_await catalog.GetVolume(snapshot.volume->name);
   if (!record) co_return std::unexpected(record.error());
-  // A loss of the catalog changes the name.
-  const std::vector<SnapshotRecord> listed = ListSnapshotRecords(*record);
-  const auto position = std::ranges::find(listed, snapshot.id, &SnapshotRecord::id);
-  if (position == listed.end()) co_return MakeError(ErrorCode::kNotFound, "it is not listed");
+  const SnapshotRecord* listed = record->layout.settings.snapshots.FindById(snapshot.id);
+  if (listed == nullptr) co_return MakeError(ErrorCode::kNotFound, "it is not listed");
   spdlog::info("deleting snapshot {:016x} of {}", snapshot.id, snapshot.volume->name);
   snapshot.may_be_deleted = true;
   const Status deleted =
-      co_await DeleteSnapshot(cluster_.GetAdminAccess(), snapshot.volume->name, position->name);
+      co_await DeleteSnapshot(cluster_.GetAdminAccess(), snapshot.volume->name, listed->name);
   if (!deleted) co_return deleted;
   cluster_.GetSimulation().CountEvent("client.snapshot_deleted");
   snapshot.is_deleted = true;
@@ -126,7 +124,7 @@ Task<Status> SnapshotOperator::CheckChanges(const Snapshot& first, const Snapsho
   if (!first.history.IsFullyRead() || !second.history.IsFullyRead()) co_return Status();
   std::vector<BlockRange> changed;
   for (uint64_t block = 0; block < kMaxVolumeBlocks;) {
-    const ListSnapshotChangesRequest request{member.replica_id, first.id, second.id, 0, block};
+    const ListSnapshotBlocksRequest request{member.replica_id, second.id, first.id, block};
     const Result<ListBlocksReply> page = co_await cluster_.GetAdminAccess().stores.Call(
         member.store, request, kSnapshotRequestTimeout);
     if (!page) co_return std::unexpected(page.error());

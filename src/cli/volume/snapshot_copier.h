@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_client.h"
+#include "writer/snapshot_source.h"
+
+namespace walbd {
+
+// Reads a snapshot for a command, from any replica that has it. Its functions block. They fail
+// after an interruption, after the snapshot's deletion, and if no replica answers for a minute.
+class SnapshotCopier {
+ public:
+  // `data` has the blocks of `ranges`, of which none is damaged.
+  using BatchHandler =
+      std::function<Status(std::span<const BlockRange> ranges, const BlockData& data)>;
+  // Returns a page of blocks that starts at `first_block`.
+  using PageLister = std::function<Task<Result<BlockList>>(uint64_t first_block)>;
+
+  // `client` outlives it.
+  SnapshotCopier(ClusterClient& client, const VolumeLayout& layout, SnapshotRecord snapshot);
+
+  // Passes the blocks that have data to `on_batch`, in ascending order. With a `base_snapshot_id`
+  // it passes those that changed since that snapshot.
+  Status CopyBlocks(uint64_t base_snapshot_id, const BatchHandler& on_batch);
+  // The same for the blocks below `end_block` that `list_page` returns.
+  Status CopyListedBlocks(const PageLister& list_page, uint64_t end_block,
+                          const BatchHandler& on_batch);
+
+ private:
+  Task<Status> HandleFailure(SnapshotSource::Failure failure);
+
+  ClusterClient& client_;
+  const std::string volume_name_;
+  const SnapshotRecord snapshot_;
+  SnapshotSource source_;
+  TimePoint next_refresh_time_;
+};
+
+}  // namespace walbd
