@@ -1,4 +1,4 @@
-"""The rows in which a resync, a drain or a scrub runs beside clients."""
+"""The rows in which a replay, a resync, a drain or a scrub runs beside clients."""
 
 import json
 import shutil
@@ -15,6 +15,7 @@ from .steady_state import prefill_volumes, verify_replicas
 
 WRITE_RATE = 90_000  # 60% of the target of hosts-p99. --rate replaces it.
 PAUSE_DURATION_FACTOR = 2  # Of --duration: 30 s by default.
+REPLAYED_JOURNAL_FRACTION = 0.25
 REPAIR_TIMEOUT_SECONDS = 300
 STATUS_INTERVAL_SECONDS = 0.25
 SECOND_FAILURE_DELAY_SECONDS = 0.3
@@ -90,6 +91,25 @@ def measure_resync(context: Context, row: Row) -> Measurement:
                                   0, PAUSE_DURATION_FACTOR * context.duration_seconds)
         load.generator.wait_for_step_report()
         result = compare_with_control(control, measure_during(load, resume_node))
+        load.finish(result)
+    return result
+
+
+def measure_replay(context: Context, row: Row) -> Measurement:
+    """Measures from a restart whose outage is short enough for the peers' journals to cover."""
+    with start_stepped_load(context, row) as load:
+        def restart_node() -> None:
+            load.cluster.run_dev_command("start", RETURNING_NODE)
+            wait_until_healthy(load.cluster)
+
+        control = measure_control(load)
+        write_rate = context.write_rate or WRITE_RATE
+        load.cluster.send_signal(RETURNING_NODE, signal.SIGKILL)
+        load.generator.start_step(
+            row.load.with_write_rate(write_rate).rate, 0,
+            REPLAYED_JOURNAL_FRACTION * row.topology.journal_mib * MIB / BLOCK_SIZE / write_rate)
+        load.generator.wait_for_step_report()
+        result = compare_with_control(control, measure_during(load, restart_node))
         load.finish(result)
     return result
 

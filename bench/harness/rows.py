@@ -210,6 +210,8 @@ ROWS = (
 
     Row("repair-resync", "Fleet load during the resync after a 30 s pause", repairs.measure_resync,
         (*REPAIR_LATENCY, Target("seconds", maximum=15)), FLEET_LOAD, REPAIR_HOSTS, size_divisor=2),
+    Row("repair-replay", "Fleet load during the replay after a restart", repairs.measure_replay,
+        (*REPAIR_LATENCY, Target("seconds")), FLEET_LOAD, HOSTS, size_divisor=2),
     Row("repair-drain", "Fleet load during a drain", repairs.measure_drain,
         (*REPAIR_LATENCY, Target("seconds")), FLEET_LOAD, FOUR_NODES, size_divisor=2),
     Row("repair-scrub", "Fleet load during a scrub without a pause", repairs.measure_scrub,

@@ -56,8 +56,11 @@ def build_fault_rows(load: Load, topology: Topology) -> list[Row]:
                                                      Target("peak_requests_per_second"))),
                   load=replace(load, read_percent=read_percent))
           for name, read_percent in (("writes", 0), ("reads", 100))),
-        *(build_row(f"brief-pause-{role}", f"3 s after a {role}'s 0.3 s pause at 80% load",
-                    partial(tails.measure_brief_pause, f"{role}0"))
+        # A closed loop measures the capacity for even traffic. At 80% of that rate, the busiest
+        # volume of uneven traffic would exceed its queue depth even without a pause.
+        *(replace(build_row(f"brief-pause-{role}", f"3 s after a {role}'s 0.3 s pause at 80% load",
+                            partial(tails.measure_brief_pause, f"{role}0")),
+                  load=replace(load, volume_zipf=0))
           for role in ("node", "gateway"))]
 
 

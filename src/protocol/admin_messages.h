@@ -294,10 +294,12 @@ struct FetchEntriesRequest {
   uint64_t replica_id = 0;
   uint64_t writer_epoch = 0;
   uint64_t after_seq = 0;
+  uint32_t max_entry_count = 0;  // 0 for as many as fit in kMaxReadBlocks. Release 0.3 ignores it.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.writer_epoch, self.after_seq);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(239, self.max_entry_count); }
 };
 
 }  // namespace walbd

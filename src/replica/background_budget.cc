@@ -54,6 +54,7 @@ TimePoint BackgroundBudget::Reserve(TimePoint now, BackgroundWork work, uint64_t
   using enum BackgroundWork;
   const std::scoped_lock lock(mutex_);
   MeasureUsage(now, size_bytes);
+  if (IsReplay(work)) return now;
   const bool is_urgent = work == kUrgentCopy || work == kUrgentRead;
   TimePoint start_time = now;
   if (max_copy_bytes_per_second_ && (work == kCopy || work == kUrgentCopy)) {

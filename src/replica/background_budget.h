@@ -10,8 +10,21 @@
 namespace walbd {
 
 // A copy is a resync's batch at its target. A read is that batch at its source, or a scrub's batch.
-// Urgent work belongs to a volume that has no quorum until it is done.
-enum class BackgroundWork : uint8_t { kCopy, kRead, kUrgentCopy, kUrgentRead, kLast = kUrgentRead };
+// Urgent work belongs to a volume that has no quorum until it is done. A replay's batch is a fetch
+// at its target, and a journal read at its source.
+enum class BackgroundWork : uint8_t {
+  kCopy,
+  kRead,
+  kUrgentCopy,
+  kUrgentRead,
+  kFetch,
+  kJournalRead,
+  kLast = kJournalRead,
+};
+
+constexpr bool IsReplay(BackgroundWork work) {
+  return work == BackgroundWork::kFetch || work == BackgroundWork::kJournalRead;
+}
 
 enum class LatencySignal : uint8_t {
   kStore,   // The time that clients' requests spend in this node. It is known at once.
@@ -35,6 +48,7 @@ struct LatencyReport {
 // - Otherwise each LatencySignal raises or lowers a rate until 1% of its samples are slow, and the
 //   lower rate applies.
 // - Urgent work is not limited by latency. While it runs, other work gets the minimum.
+// - A replay counts as usage and is not limited, because it must outrun its volume's writes.
 // - No signal lowers the rate below kMinBytesPerSecond.
 //
 // It is thread-safe, and has no clock: callers pass the time of one monotonic clock.

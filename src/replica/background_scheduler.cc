@@ -10,6 +10,10 @@ constexpr uint64_t kMinShardInFlightBytes = 8 * kMiB;
 constexpr uint64_t kLargeBatchBlocks = 128;
 // Occupies a thread for about 100 µs, for which a client's request may have to wait.
 constexpr uint64_t kSmallBatchBlocks = 32;
+// A replay starts one more batch for each such time that the previous loop iteration took.
+constexpr Duration kIterationTimePerReplayBatch = 400us;
+// No rate bounds the device queue of journal reads, so they get this fraction of the bytes in flight.
+constexpr uint64_t kJournalReadInFlightDivisor = 8;
 
 }  // namespace
 
@@ -68,9 +72,18 @@ Task<BackgroundScheduler::Permit> BackgroundScheduler::Acquire(BackgroundWork wo
                                                                const void* flow_id) {
   Queue& queue = queues_[std::to_underlying(work)];
   Waiter waiter(loop_, queue, flow_id);
-  co_await waiter.WaitForTurn(max_in_flight_bytes_);
+  const uint64_t divisor = work == BackgroundWork::kJournalRead ? kJournalReadInFlightDivisor : 1;
+  co_await waiter.WaitForTurn(max_in_flight_bytes_ / divisor);
   const TimePoint now = loop_.GetTime();
-  co_await Sleep(loop_, budget_->Reserve(now, work, size_bytes) - now);
+  const TimePoint start_time = budget_->Reserve(now, work, size_bytes);
+  if (queue.extra_batch_count > 0) {
+    --queue.extra_batch_count;
+  } else {
+    co_await Sleep(loop_, start_time - now);
+    if (IsReplay(work)) {
+      queue.extra_batch_count = loop_.GetQueueingDelay() / kIterationTimePerReplayBatch;
+    }
+  }
   queue.in_flight_bytes += size_bytes;
   co_return Permit(&queue, Releaser{size_bytes});
 }

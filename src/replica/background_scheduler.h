@@ -17,7 +17,8 @@
 namespace walbd {
 
 // One thread's side of the node's BackgroundBudget. It starts that thread's background work, one
-// batch of each kind per loop iteration at most, and tells the budget what clients experience.
+// batch of each kind per loop iteration, and tells the budget what clients experience. A replay gets
+// more batches in a long iteration, so that it keeps its share of a saturated thread.
 class BackgroundScheduler {
   struct Queue;
 
@@ -63,6 +64,7 @@ class BackgroundScheduler {
     absl::flat_hash_map<const void*, Flow> flows;  // Those with waiters. It is never iterated.
     uint64_t arrival_count = 0;
     uint64_t in_flight_bytes = 0;
+    int64_t extra_batch_count = 0;  // Those that may start without a new iteration.
   };
 
   EventLoop& loop_;

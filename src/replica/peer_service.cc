@@ -167,8 +167,14 @@ Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request)
   const bool is_durable = co_await core_.WaitUntil(has_entry, kEntryTimeout);
   Result<std::vector<LogEntry>> entries;
   if (is_durable) {
+    BackgroundScheduler& background = core_.context.GetBackground();
+    const BackgroundScheduler::Permit permit = co_await background.Acquire(
+        BackgroundWork::kJournalRead,
+        background.GetBatchBlocks(BackgroundWork::kJournalRead) * kBlockSize, this);
+    const uint64_t through_seq =
+        request.max_entry_count != 0 ? request.after_seq + request.max_entry_count : UINT64_MAX;
     Future<Result<std::vector<LogEntry>>> read;
-    core_.log.ReadEntries(request.after_seq, kMaxReadBlocks, read.MakeCallback());
+    core_.log.ReadEntries(request.after_seq, through_seq, kMaxReadBlocks, read.MakeCallback());
     entries = co_await read;
   }
   if (!is_matched()) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "base/backoff.h"
@@ -14,6 +16,9 @@ namespace walbd {
 // Fetches the entries that a replica missed from its peers, in order. If no peer can supply the
 // next entry and one has freed it, the replica is marked for resync. It never skips an entry
 // otherwise.
+//
+// Once a source has supplied entries, small fetches are pipelined within the window that the writer
+// would have. The BackgroundScheduler of each side interleaves them with its clients' requests.
 class Replayer {
  public:
   Replayer(ReplicaCore& core, AppendQueue& queue, Resyncer& resyncer, uint64_t writer_epoch)
@@ -36,12 +41,30 @@ class Replayer {
     uint64_t entry_count = 0;
   };
 
+  // The entries in (after_seq, through_seq].
+  struct PendingFetch {
+    uint64_t after_seq = 0;
+    uint64_t through_seq = 0;
+    uint64_t source_id = 0;
+    std::optional<Result<FetchEntriesReply>> reply;
+  };
+
   Task<> Replay();
   LagSample SampleLag() const;
   void CheckLagGrowth();
   void RecordOverrun();
   // Asks for the entries after the last one in the queue.
-  Task<Result<FetchEntriesReply>> Fetch(uint64_t source_id, Duration timeout);
+  Task<Result<FetchEntriesReply>> FetchNext(uint64_t source_id, Duration timeout);
+  Task<Result<FetchEntriesReply>> Fetch(FetchEntriesRequest request, Duration timeout,
+                                        StoreClient::TimeoutStart timeout_start);
+  // Returns at `through_seq_`, or when a fetch supplies nothing.
+  Task<> RunPipeline();
+  Task<> RunPendingFetch(PendingFetch& fetch);
+  // Whether every source obeys FetchEntriesRequest::max_entry_count.
+  bool CanPipeline() const;
+  uint32_t GetBatchEntryCount() const;
+  // In the writer's order, which prefers the longest log, with the failed ones last.
+  std::vector<uint64_t> ListSources() const;
   // These return whether the replica got further.
   Task<bool> FetchFromAnySource();
   Task<bool> StartResync(uint64_t source_id);
@@ -54,7 +77,8 @@ class Replayer {
   const uint64_t writer_epoch_;
   uint64_t through_seq_ = 0;
   std::vector<uint64_t> source_replica_ids_;
-  uint64_t working_source_id_ = 0;  // Supplied the last entries.
+  std::set<uint64_t> failed_source_ids_;  // Their last fetch supplied nothing.
+  uint64_t mean_entry_blocks_ = 1;        // Of the last reply, rounded up.
   Backoff fetch_timeout_{kFetchTimeout, kMaxFetchTimeout};
   LagSample lag_sample_;
   bool was_throttled_ = false;  // Entries awaited admission when the replay began.

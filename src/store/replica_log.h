@@ -151,11 +151,11 @@ class ReplicaLog {
   // Compares the 4 KiB of `content` with the checksum of the committed version of `block`, even if
   // that version is damaged. Call it after a Read of `block`, which loads the checksum.
   virtual StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content) = 0;
-  // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
+  // Returns consecutive durable entries in (after_seq, through_seq]: as many as fit in a total
   // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
   // kNotFound if the first one is flushed and no longer kept, and kCorruption if it is damaged.
   // Either becomes kUnavailable if the device fails every read.
-  virtual void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+  virtual void ReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                            Callback<Result<std::vector<LogEntry>>> done) = 0;
   // Lists the blocks in [first_block, end_block) that are not holes as of the commit seq at the
   // call. It may add blocks written since, and omit blocks discarded since. The page may end early,

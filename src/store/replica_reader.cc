@@ -183,9 +183,9 @@ StoredHashMatch ReplicaReader::CompareStoredHash(uint64_t block, ByteSpan conten
                                                         : StoredHashMatch::kDifferent;
 }
 
-void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+void ReplicaReader::ReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                                 Callback<Result<std::vector<LogEntry>>> done) {
-  tasks_.Spawn(RunReadEntries(after_seq, max_blocks, std::move(done)));
+  tasks_.Spawn(RunReadEntries(after_seq, through_seq, max_blocks, std::move(done)));
 }
 
 Task<> ReplicaReader::FailReadEntries(Error error, Callback<Result<std::vector<LogEntry>>> done) {
@@ -196,7 +196,7 @@ Task<> ReplicaReader::FailReadEntries(Error error, Callback<Result<std::vector<L
 
 // Flushed entries are read back from journal space that appends are free to overwrite. The result
 // counts only if the journal's head has still not reached that space after the reads.
-Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
+Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                                      Callback<Result<std::vector<LogEntry>>> done) {
   co_await Sleep(core_.loop, Duration::zero());
   bool is_freed = !replica_.IsReadable(after_seq + 1, core_.journal.GetIntactPosition());
@@ -205,7 +205,8 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   std::vector<std::vector<uint8_t>> displaced_bytes;
   std::vector<std::pair<size_t, uint64_t>> flushed_entries;  // Index and journal position.
   uint64_t cost = 0;
-  for (uint64_t seq = after_seq + 1; !is_freed && seq <= replica_.durable_seq; ++seq) {
+  through_seq = std::min(through_seq, replica_.durable_seq);
+  for (uint64_t seq = after_seq + 1; !is_freed && seq <= through_seq; ++seq) {
     const StoredEntry& stored = replica_.GetEntry(seq);
     cost += std::max<uint32_t>(stored.entry.GetCost(), 1);
     if (cost > max_blocks && !entries.empty()) break;

@@ -20,7 +20,7 @@ class ReplicaReader {
 
   void Read(std::span<const BlockRange> ranges, Callback<BlockData>&& done);
   StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content);
-  void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+  void ReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                    Callback<Result<std::vector<LogEntry>>> done);
 
  private:
@@ -53,7 +53,7 @@ class ReplicaReader {
   static void FinishRead(StoreCore& core, PendingRead& read);
   Task<> LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<BlockData> done);
   Task<> FailReadEntries(Error error, Callback<Result<std::vector<LogEntry>>> done);
-  Task<> RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
+  Task<> RunReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                         Callback<Result<std::vector<LogEntry>>> done);
 
   StoreCore& core_;

@@ -84,9 +84,9 @@ class StoredReplica final : public ReplicaLog {
   StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content) override {
     return reader_.CompareStoredHash(block, content);
   }
-  void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+  void ReadEntries(uint64_t after_seq, uint64_t through_seq, uint32_t max_blocks,
                    Callback<Result<std::vector<LogEntry>>> done) override {
-    reader_.ReadEntries(after_seq, max_blocks, std::move(done));
+    reader_.ReadEntries(after_seq, through_seq, max_blocks, std::move(done));
   }
   void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
                            Callback<BlockList> done) override {

@@ -138,7 +138,10 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
     }
     return !is_catch_up_current_;
   }
-  if (state_ == State::kCatchingUp) sent_seq_ = durable_seq;
+  if (state_ == State::kCatchingUp) {
+    if (durable_seq < replay_end_seq_) return false;  // The replay has requested them.
+    sent_seq_ = durable_seq;
+  }
   state_ = State::kStreaming;
   sent_seq_ = std::max(sent_seq_, durable_seq);
   if (sent_seq_ >= window.GetLastSeq()) return false;
@@ -156,6 +159,7 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
 
 void MemberSession::SendCatchUp(const CatchUpRequest& request) {
   is_catch_up_current_ = true;
+  replay_end_seq_ = request.through_seq;
   RecordSentMarks(request.marks);
   exchange_->Send(request);
 }
@@ -197,7 +201,7 @@ void MemberSession::OnProgress(const Progress& progress) {
   if (state_ == State::kMatching) {
     state_ = State::kCatchingUp;
     retry_delay_.Reset();
-    is_catch_up_current_ = false;
+    InvalidateCatchUp();
   } else if (progress.durable_seq > progress_.durable_seq) {
     acknowledged_entry_count_ += progress.durable_seq - progress_.durable_seq;
     is_catch_up_current_ = false;

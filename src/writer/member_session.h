@@ -26,7 +26,7 @@ class MemberSession : private Exchange::Handler {
     kRejected,  // It will ask again, unless the answer to a probe was that it is available.
     kPromised,
     kMatching,
-    kCatchingUp,  // Its log is matched, and ends before the window.
+    kCatchingUp,  // Its log is matched, and it replays from its peers.
     kStreaming,
   };
 
@@ -133,8 +133,11 @@ class MemberSession : private Exchange::Handler {
   void SendRead(const ReadRequest& request) { exchange_->Send(request); }
   void SendActivity(const VolumeActivity& activity) { exchange_->Send(activity); }
 
-  // Makes the next SendEntries renew the catch-up request.
-  void InvalidateCatchUp() { is_catch_up_current_ = false; }
+  // Makes the next SendEntries renew the catch-up request, or stream if the window allows it.
+  void InvalidateCatchUp() {
+    is_catch_up_current_ = false;
+    replay_end_seq_ = 0;
+  }
 
  private:
   void OnMessage(Message& message) override;
@@ -171,6 +174,7 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;
+  uint64_t replay_end_seq_ = 0;  // Of the last catch-up request.
   uint64_t acknowledged_entry_count_ = 0;  // In the current cycle of the WritePacer.
   bool is_nearly_equal_ = false;
   Backoff retry_delay_;

@@ -18,8 +18,6 @@ using Phase = Attacher::Phase;
 constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
-// A replay extends into the window by this many entries, which may be sent twice.
-constexpr uint64_t kReplayLeadEntryCount = 2;
 constexpr uint64_t kLateMemberEntryCount = 16;
 // A member lags if it lacks an entry that committed this long ago, plus half the commit latency.
 // The lag becomes the clients' stall if another member fails.
@@ -435,9 +433,7 @@ void Replicator::SendCatchUp(MemberSession& member) {
   }
   std::ranges::stable_sort(sources, std::greater(), get_known_seq);
   // The window moves during a replay, so one that ended at its edge would never reach it.
-  const uint64_t through_seq =
-      std::min(window_.GetFirstSeq() - 1 + kReplayLeadEntryCount, window_.GetCompletedSeq());
-  CatchUpRequest request{.marks = marks_, .through_seq = through_seq};
+  CatchUpRequest request{.marks = marks_, .through_seq = window_.GetCompletedSeq()};
   for (const MemberSession* source : sources) {
     request.source_replica_ids.push_back(source->GetMember().replica_id);
   }

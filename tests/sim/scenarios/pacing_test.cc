@@ -102,7 +102,7 @@ TEST_P(RejoinPacingTest, F4EqualMemberRejoinsAtSaturationAfterLeavingTheWindow) 
   scenario.GetNode(kC).Resume();
   const uint64_t max_lagging_entry_count = 100 / GetParam() + 8;
   LoadReport report;
-  for (int count = 0; count < 40; ++count) {
+  for (int count = 0; count < 5; ++count) {
     report = cluster.load.Measure(3s);
     EXPECT_GT(report.requests_per_second, unpaced_rate * 0.8);
     if (report.max_lagging_entry_count <= max_lagging_entry_count) break;

@@ -99,7 +99,6 @@ TEST_F(SharedLinkTest, R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate) {
 }
 
 TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
-  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond * 3 / 2);
   StartWrites();
   scenario_.RunFor(200ms);
   scenario_.GetNode(kC).Pause();
@@ -107,7 +106,7 @@ TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
     return scenario_.GetEventCount("writer.member_left_window") == kLoadedVolumeCount;
   });
   scenario_.GetNode(kC).Resume();
-  EXPECT_GT(MeasureRate(8s), kLinkBytesPerSecond * 8 / 10);
+  EXPECT_GT(MeasureRate(15s), kLinkBytesPerSecond * 8 / 10);
   EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);

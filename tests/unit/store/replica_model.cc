@@ -262,7 +262,7 @@ void ReplicaModel::StartRead() {
 void ReplicaModel::StartReadEntries() {
   const uint64_t commit_seq = log_->GetCommitSeq();
   const uint64_t after_seq = commit_seq - GenerateBelow(commit_seq - GetState().base.seq + 1);
-  log_->ReadEntries(after_seq, 2 * kMaxEntryBlocks,
+  log_->ReadEntries(after_seq, UINT64_MAX, 2 * kMaxEntryBlocks,
                     [this, after_seq, commit_seq,
                      state = GetState()](const Result<std::vector<LogEntry>>& entries) {
                       if (!entries) {

@@ -237,7 +237,7 @@ Tags StoreHarness::Read(ReplicaLog& log, BlockRange blocks) {
 
 Result<std::vector<LogEntry>> StoreHarness::ReadEntries(ReplicaLog& log, uint64_t after_seq) {
   return Await<Result<std::vector<LogEntry>>>(
-      [&](auto done) { log.ReadEntries(after_seq, kMaxUnstableBlocks, done); });
+      [&](auto done) { log.ReadEntries(after_seq, UINT64_MAX, kMaxUnstableBlocks, done); });
 }
 
 std::optional<std::vector<BlockRange>> StoreHarness::ListChangedBlocks(ReplicaLog& log,
