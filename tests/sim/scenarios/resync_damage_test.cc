@@ -711,6 +711,20 @@ TEST_P(ResyncDamageTest, S9ResyncKeepsABlockThatItsOnlySourceHasDeferred) {
   EXPECT_GT(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
 }
 
+// The log of C is unproven, so it compares every block. The change record does not exempt block 0.
+TEST_P(ResyncDamageTest, S9FullResyncKeepsABlockThatItsOnlySourceHasDeferred) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
+  const uint64_t write_id = DeferBlockOnB(scenario);
+  ExceedSavedEpochCount(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  CoarsenChangeRecords(scenario, client);
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kC});
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_full"), 0);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
+}
+
 TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableCopyOfADeferredBlock) {
   Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
   const uint64_t write_id = DeferBlockOnB(scenario);
