@@ -13,6 +13,8 @@ constexpr double kProbeMemoryEntryCount = 32;
 constexpr double kMinProbeDecay = 0.5;
 // By Little's law, this bounds an entry's wait to four commit latencies of the unpaced volume.
 constexpr double kMaxWaitingOverUncommitted = 4;
+// Drained journals are refilled at this multiple of the flush rate, until their throttles apply.
+constexpr double kRefillRateShare = 1.1;
 // Admissions may fall this far behind the rate, so that a late timer does not lower it.
 constexpr Duration kPacingBurstTime = 1ms;
 
@@ -102,6 +104,7 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
   }
   // A member without a lag costs no rate that the flushers sustain, even after an inaccurate probe.
   double rate = LimitToFlushRate(std::numeric_limits<double>::infinity());
+  if (now - kLoadPeriod >= lag_time_) rate *= kRefillRateShare;
   if (lag_time_ == now) {
     // A probe without a limit would refill the quorum's queues, which may outlast a cycle.
     rate = is_probing_ ? LimitToFlushRate(GetProbedRate() / kPacedRateShare)

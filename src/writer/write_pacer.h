@@ -38,13 +38,18 @@ class WritePacer {
 
   // A member lags at `now`.
   void RecordLag(bool is_nearly_equal, TimePoint now);
-  // Whether a nearly equal member has lagged within a cycle, so that entries need TryAdmit.
-  bool IsActive(TimePoint now) const { return now - kLoadPeriod < lag_time_; }
+  // Whether entries need TryAdmit: a nearly equal member has lagged within a cycle, or journals
+  // that the pacing has drained may still absorb a burst.
+  bool IsActive(TimePoint now) const {
+    return now - (flusher_load_ >= kPacedRateShare ? kRefillDuration : kLoadPeriod) < lag_time_;
+  }
   // Admits an entry of `cost_blocks` and returns zero, or returns how long the entry must wait.
   // `waiting_blocks` is the cost that only the pacer delays, this entry included.
   Duration TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, TimePoint now);
 
  private:
+  static constexpr Duration kRefillDuration = 5 * kLoadPeriod;
+
   struct Checkpoint {
     TimePoint time;
     CommitTotals totals;

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <span>
 #include <vector>
 
 #include "store/superblock.h"
@@ -69,17 +68,13 @@ TEST_P(SlowFlusherTest, F1RateDoesNotOscillateBesideASlowerFlusher) {
   SetBlockWriteTime(kC, kBlockWriteTime * GetParam() / 100);
   StartWrites();
   scenario_.RunFor(1s);  // The journals absorb the first writes.
-  std::vector<uint64_t> write_counts(40);
+  std::vector<uint64_t> write_counts(64);
   std::ranges::generate(write_counts, [this] { return CountWrites(100ms); });
   SCOPED_TRACE(fmt::format("writes per 100 ms: {}", write_counts));
-  const uint64_t max_settled_count = std::ranges::max(std::span(write_counts).subspan(20));
   std::ranges::sort(write_counts);
   const uint64_t median = write_counts[write_counts.size() / 2];
   EXPECT_GT(write_counts.front(), median * 7 / 10);
-  EXPECT_LT(max_settled_count, median * 13 / 10);
-  // When the writers leave a member behind, the peers' journals absorb one burst.
-  const bool is_left_behind = GetParam() >= 150;
-  EXPECT_LT(write_counts.back(), median * (is_left_behind ? 17 : 13) / 10);
+  EXPECT_LT(write_counts.back(), median * 13 / 10);
   EXPECT_GT(scenario_.GetEventCount("store.throttled"), 0);
 }
 
