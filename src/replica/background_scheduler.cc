@@ -12,7 +12,8 @@ constexpr uint64_t kLargeBatchBlocks = 128;
 constexpr uint64_t kSmallBatchBlocks = 32;
 // A replay starts one more batch for each such time that the previous loop iteration took.
 constexpr Duration kIterationTimePerReplayBatch = 400us;
-// No rate bounds the device queue of journal reads, so they get this fraction of the bytes in flight.
+// No rate bounds the device queue of journal reads, so they get this fraction of the bytes in
+// flight.
 constexpr uint64_t kJournalReadInFlightDivisor = 8;
 
 }  // namespace
@@ -89,9 +90,11 @@ Task<BackgroundScheduler::Permit> BackgroundScheduler::Acquire(BackgroundWork wo
 }
 
 uint64_t BackgroundScheduler::GetBatchBlocks(BackgroundWork work) const {
-  const bool is_limited =
-      work != BackgroundWork::kUrgentCopy && budget_->GetBytesPerSecond(loop_.GetTime());
-  return is_limited ? kSmallBatchBlocks : kLargeBatchBlocks;
+  // A target does not know whether its source has clients.
+  const bool may_delay_clients = work == BackgroundWork::kRead
+                                     ? budget_->GetBytesPerSecond(loop_.GetTime()).has_value()
+                                     : work != BackgroundWork::kUrgentCopy;
+  return may_delay_clients ? kSmallBatchBlocks : kLargeBatchBlocks;
 }
 
 void BackgroundScheduler::RecordActivity(const VolumeActivity& activity) {

@@ -60,7 +60,7 @@ TEST_P(RepairBudgetTest, F6ResyncYieldsToTheClientsOfItsSources) {
   scenario.GetNode(kC).Start();
   const Duration p99 = MeasureWriteP99(scenario, client, [&] {
     const uint64_t ended_count = scenario.GetEventCount("replica.resync_ended");
-    return ended_count > 0 && ended_count == scenario.GetEventCount("replica.resync_started");
+    return ended_count >= 2 && ended_count == scenario.GetEventCount("replica.resync_started");
   });
   EXPECT_LT(p99, 2 * control_p99);
   // It has used more than the minimum rate.
