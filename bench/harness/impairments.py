@@ -1,11 +1,15 @@
 """Faults that last while a `with` block runs: a slow, dead or unreachable node, or a slow link."""
 
 import ctypes
+import fcntl
 import os
+import select
 import signal
+import struct
 import tempfile
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -21,6 +25,10 @@ DUTY_PERIOD_SECONDS = 0.02
 TURN_SECONDS = 5
 BLKIO_CGROUP_ROOT = Path("/sys/fs/cgroup/blkio")
 CLONE_NEWNET = 0x40000000
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_HEADER = 0x1001
+DELAY_INTERFACE = "walbd-delay"
+MAX_PACKET_SIZE = 65535
 
 Impairment = Callable[[Cluster], AbstractContextManager[None]]
 
@@ -125,6 +133,52 @@ def drop_packets(percent: int, cluster: Cluster) -> Iterator[None]:
         yield
     finally:
         run_cleanup(lambda: run_command(["nft", "delete table inet walbd_bench"]))
+
+
+def forward_with_delay(descriptor: int, delay_seconds: float, is_done: threading.Event) -> None:
+    """Writes each packet of a TUN device back to it, `delay_seconds` later."""
+    packets: deque[tuple[float, bytes]] = deque()
+    while not is_done.is_set():
+        now = time.monotonic()
+        while packets and packets[0][0] <= now:
+            os.write(descriptor, packets.popleft()[1])
+        try:
+            packets.append((now + delay_seconds, os.read(descriptor, MAX_PACKET_SIZE)))
+        except BlockingIOError:
+            select.select([descriptor], [], [], packets[0][0] - now if packets else delay_seconds)
+
+
+@contextmanager
+def delay_packets(delay_seconds: float, cluster: Cluster) -> Iterator[None]:
+    """Delays the packets to the store of IMPAIRED_NODE. It works in kernels without netem.
+
+    It requires run_in_private_network.
+    """
+    rule = ["pref", 1, "iif", "lo", "ipproto", "tcp", "dport", cluster.get_first_store_port(),
+            "table", 1]
+    is_done = threading.Event()
+    with open("/dev/net/tun", "r+b", buffering=0) as device:
+        fcntl.ioctl(device, TUNSETIFF,
+                    struct.pack("16sH22x", DELAY_INTERFACE.encode(), IFF_TUN_WITHOUT_HEADER))
+        os.set_blocking(device.fileno(), False)
+        for setting in ("route_localnet", "accept_local"):
+            Path(f"/proc/sys/net/ipv4/conf/{DELAY_INTERFACE}/{setting}").write_text("1")
+        run_command(["ip", "link", "set", DELAY_INTERFACE, "up", "mtu", MAX_PACKET_SIZE,
+                     "txqueuelen", 30_000])
+        run_command(["ip", "route", "add", "127.0.0.0/8", "dev", DELAY_INTERFACE, "table", 1])
+        # The rule for local addresses must follow the new one.
+        run_command(["ip", "rule", "add", "pref", 2, "table", "local"])
+        run_command(["ip", "rule", "delete", "pref", 0])
+        thread = threading.Thread(target=forward_with_delay,
+                                  args=(device.fileno(), delay_seconds, is_done))
+        thread.start()
+        try:
+            run_command(["ip", "rule", "add", *rule])
+            yield
+            run_command(["ip", "rule", "delete", *rule])
+        finally:
+            is_done.set()
+            thread.join()
 
 
 @contextmanager

@@ -46,6 +46,8 @@ def build_fault_rows(load: Load, topology: Topology) -> list[Row]:
         replace(build_row("slow-disk", "One node with a disk of 200 operations/s",
                           measure(partial(impairments.limit_disk_rate, 200))),
                 topology=replace(topology, medium="loop")),
+        build_row("delay", "One node behind 20 ms of delay",
+                  measure(partial(impairments.delay_packets, 0.02))),
         build_row("loss", "One node that loses 2% of its packets",
                   measure(partial(impairments.drop_packets, 2))),
         build_row("slow-in-turn", "Each node in turn at 10% of its speed for 5 s",
