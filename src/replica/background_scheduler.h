@@ -11,14 +11,15 @@
 #include "base/task.h"
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
+#include "protocol/writer_messages.h"
 #include "replica/background_budget.h"
 #include "replica/latency_monitor.h"
 
 namespace walbd {
 
 // One thread's side of the node's BackgroundBudget. It starts that thread's background work, one
-// batch of each kind per loop iteration, and tells the budget what clients experience. A replay gets
-// more batches in a long iteration, so that it keeps its share of a saturated thread.
+// batch of each kind per loop iteration, and tells the budget what clients experience. A replay
+// gets more batches in a long iteration, so that it keeps its share of a saturated thread.
 class BackgroundScheduler {
   struct Queue;
 
@@ -38,6 +39,10 @@ class BackgroundScheduler {
   Task<Permit> Acquire(BackgroundWork work, uint64_t size_bytes, const void* flow_id = nullptr);
   // Returns the size for the next batch of `work`.
   uint64_t GetBatchBlocks(BackgroundWork work) const;
+
+  // See Progress::has_starved_replay. A report expires unless it is repeated.
+  void ReportStarvedReplay() { starvation_end_time_ = loop_.GetTime() + kLoadPeriod; }
+  bool HasStarvedReplay() const { return loop_.GetTime() < starvation_end_time_; }
 
   // Returns when a request that the loop is handling now may have arrived.
   TimePoint GetArrivalTime() const { return loop_.GetTime() - loop_.GetQueueingDelay(); }
@@ -70,6 +75,7 @@ class BackgroundScheduler {
   EventLoop& loop_;
   const std::shared_ptr<BackgroundBudget> budget_;
   const uint64_t max_in_flight_bytes_;  // For each kind of work.
+  TimePoint starvation_end_time_;
   LatencyMonitor store_latency_;
   LatencyMonitor writer_latency_;
   std::array<Queue, std::to_underlying(BackgroundWork::kLast) + 1> queues_;

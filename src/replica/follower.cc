@@ -94,7 +94,8 @@ void Follower::SendProgress() {
                .window_blocks = core_.log.GetWindowBlocks(),
                .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
                .has_small_requests = core_.log.HasSmallRequests(),
-               .is_resyncing = core_.IsResyncing()});
+               .is_resyncing = core_.IsResyncing(),
+               .has_starved_replay = core_.context.GetBackground().HasStarvedReplay()});
 }
 
 }  // namespace walbd

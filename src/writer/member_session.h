@@ -174,7 +174,7 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;
-  uint64_t replay_end_seq_ = 0;  // Of the last catch-up request.
+  uint64_t replay_end_seq_ = 0;            // Of the last catch-up request.
   uint64_t acknowledged_entry_count_ = 0;  // In the current cycle of the WritePacer.
   bool is_nearly_equal_ = false;
   Backoff retry_delay_;

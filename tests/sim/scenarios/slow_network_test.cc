@@ -66,12 +66,18 @@ class SlowNetworkTest : public BulkWriteTest {
   SlowNetworkTest() : BulkWriteTest(1, 64 * kMiB, kFastBytesPerSecond) {}
 };
 
-TEST_F(SlowNetworkTest, ReplicaOnASlightlySlowerPathStaysCurrent) {
+TEST_F(SlowNetworkTest, ReplicaOnANearlyEqualPathStaysCurrent) {
   const uint64_t slow_bytes_per_second = kFastBytesPerSecond * 9 / 10;
   scenario_.GetNetwork().SetBandwidth("node2", slow_bytes_per_second);
   StartWrites();
   EXPECT_GT(MeasureRate(16s), slow_bytes_per_second * 9 / 10);
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
+}
+
+TEST_F(SlowNetworkTest, F4ReplicaOnAPathOfSixtyPercentDoesNotSetTheRate) {
+  scenario_.GetNetwork().SetBandwidth("node2", kFastBytesPerSecond * 6 / 10);
+  StartWrites();
+  EXPECT_GT(MeasureRate(6s), kFastBytesPerSecond * 9 / 10);
 }
 
 TEST_F(SlowNetworkTest, R15ReplicaOnATenTimesSlowerPathDoesNotSetTheRate) {
@@ -98,7 +104,7 @@ TEST_F(SharedLinkTest, R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate) {
   EXPECT_GT(MeasureRate(6s), kLinkBytesPerSecond * 9 / 10);
 }
 
-TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
+TEST_F(SharedLinkTest, EqualReplicaRejoinsAfterAPause) {
   StartWrites();
   scenario_.RunFor(200ms);
   scenario_.GetNode(kC).Pause();
@@ -109,6 +115,7 @@ TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
   EXPECT_GT(MeasureRate(15s), kLinkBytesPerSecond * 8 / 10);
   EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
+  EXPECT_GT(scenario_.GetEventCount("replica.replay_starved"), 0);
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
