@@ -117,7 +117,6 @@ class SectionReader {
     table.ReadInteger("flusher_count", node.store.flusher_count, 1, 4096);
     table.ReadInteger("max_shard_count", node.store.max_shard_count, 1, kMaxShardCount);
     table.ReadSize("min_shard_journal_size", node.store.min_shard_journal_size, kMinJournalSize);
-    table.ReadBoolean("share_threads", node.shares_threads);
     table.ReadNumber("overcommit_ratio", node.store.overcommit_ratio, 1, 1000);
     table.ReadSize("resync_bytes_per_second", node.replica.resync_bytes_per_second, kMiB);
     table.ReadSize("scrub_bytes_per_second", node.replica.scrub_bytes_per_second, 0);

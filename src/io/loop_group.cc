@@ -7,15 +7,18 @@
 #include <utility>
 
 #include "io/clock.h"
+#include "io/thread.h"
 
 namespace walbd {
 namespace {
 
 constexpr Duration kUnwatchedLoopPollInterval = 1ms;
+// A shorter poll has at most yielded to the thread that produces the next event.
+constexpr Duration kMaxPollDuration = 600us;
 
 }  // namespace
 
-LoopGroup::LoopGroup(std::span<UringLoop* const> loops, SpinPolicy& spin_policy)
+LoopGroup::LoopGroup(std::span<UringLoop* const> loops, const SpinPolicy& spin_policy)
     : first_loop_(*loops.front()), spin_policy_(spin_policy) {
   for (UringLoop* loop : loops.subspan(1)) {
     NestedLoop& nested = nested_loops_.emplace_back(NestedLoop{.loop = *loop});
@@ -43,6 +46,7 @@ void LoopGroup::RunRound(std::span<Duration> busy_times) {
     ++index;
   }
   if (wait_duration_) spin_policy_.RecordWait(*std::exchange(wait_duration_, {}), event_interval);
+  spin_policy_.RecordWork(ReadClock() - now);
 }
 
 TimePoint LoopGroup::GetWorkDeadline() const {
@@ -58,12 +62,16 @@ bool LoopGroup::WaitForWork() {
   const TimePoint start_time = ReadClock();
   if (GetWorkDeadline() <= start_time) return false;
   const TimePoint spin_deadline = start_time + spin_policy_.GetSpinLimit(start_time);
+  const int64_t preemption_count = spin_deadline > start_time ? CountPreemptions() : 0;
   bool has_events = false;
   bool has_work = false;
   for (TimePoint now = start_time; !has_work && now < spin_deadline;) {
     ::sched_yield();  // The thread that will produce the event may be waiting for this core.
     const TimePoint previous_time = std::exchange(now, ReadClock());
-    spin_policy_.RecordPoll(previous_time, now);
+    // A vCPU that has lost its core to the host would wait for the host again after each sleep.
+    if (now - previous_time > kMaxPollDuration && CountPreemptions() != preemption_count) {
+      spin_policy_.RecordPreemption(previous_time, now);
+    }
     has_events = first_loop_.CollectEvents(Duration::zero());
     has_work = has_events || GetWorkDeadline() <= now;
   }

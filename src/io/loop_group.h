@@ -15,8 +15,11 @@ namespace walbd {
 // much as it would alone. No other thread may run the loops while the group exists.
 class LoopGroup {
  public:
-  // `loops` is not empty. The loops and `spin_policy` outlive the group.
-  LoopGroup(std::span<UringLoop* const> loops, SpinPolicy& spin_policy);
+  // `loops` is not empty, and its elements outlive the group. `spin_policy` is that of the thread's
+  // previous group.
+  explicit LoopGroup(std::span<UringLoop* const> loops, const SpinPolicy& spin_policy = {});
+
+  const SpinPolicy& GetSpinPolicy() const { return spin_policy_; }
 
   // Waits until a loop has work, and runs one iteration of each loop that has. Adds the duration of
   // each iteration to the loop's element of `busy_times`.
@@ -36,7 +39,7 @@ class LoopGroup {
 
   UringLoop& first_loop_;
   std::deque<NestedLoop> nested_loops_;
-  SpinPolicy& spin_policy_;
+  SpinPolicy spin_policy_;
   std::optional<Duration> wait_duration_;  // Of the current round, if it has waited.
 };
 

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kLoadSamplingPeriod = 20ms;
 constexpr Duration kLoadAveragingTime = 200ms;
+// An assignment with as many threads as before must lower the peak utilization to this fraction.
+constexpr double kMaxRebalancedPeak = 0.85;
 
 // Returns the weight that an average keeps after `elapsed`.
 double ComputeLoadDecay(Duration elapsed) {
@@ -28,8 +30,8 @@ double LoopScheduler::ScheduledLoop::GetUtilization(TimePoint now) const {
 
 Result<std::unique_ptr<LoopScheduler>> LoopScheduler::Start(const std::string& name,
                                                             std::span<UringLoop* const> loops,
-                                                            CpuClock cpu_clock) {
-  std::unique_ptr<LoopScheduler> scheduler(new LoopScheduler(loops, std::move(cpu_clock)));
+                                                            SystemProbes probes) {
+  std::unique_ptr<LoopScheduler> scheduler(new LoopScheduler(loops, std::move(probes)));
   for (size_t index = 0; index < scheduler->threads_.size(); ++index) {
     Result<std::thread> thread = StartThread(
         fmt::format("{}{}", name, index), [&self = *scheduler, index] { self.RunThread(index); });
@@ -39,8 +41,8 @@ Result<std::unique_ptr<LoopScheduler>> LoopScheduler::Start(const std::string& n
   return scheduler;
 }
 
-LoopScheduler::LoopScheduler(std::span<UringLoop* const> loops, CpuClock cpu_clock)
-    : cpu_clock_(std::move(cpu_clock)), threads_(std::min(CountUsableCores(), loops.size())) {
+LoopScheduler::LoopScheduler(std::span<UringLoop* const> loops, SystemProbes probes)
+    : probes_(std::move(probes)), threads_(std::min(CountUsableCores(), loops.size())) {
   for (UringLoop* loop : loops) loops_.push_back({.loop = loop});
 }
 
@@ -66,6 +68,7 @@ void LoopScheduler::RunThread(size_t thread_index) {
         loop_indexes.empty() ? std::nullopt : std::optional(loop_indexes.front());
     if (std::vector<size_t> next = TakeLoops(thread_index, first_index); next != loop_indexes) {
       loop_indexes = std::move(next);
+      if (group) spin_policy = group->GetSpinPolicy();
       group.reset();
       ReleaseReassignedLoops(thread_index);
       std::vector<UringLoop*> loops(loop_indexes.size());
@@ -88,7 +91,7 @@ void LoopScheduler::RunThread(size_t thread_index) {
 LoopScheduler::Sample LoopScheduler::RunPeriod(LoopGroup& group, size_t loop_count,
                                                const std::atomic<bool>& is_interrupted) const {
   std::vector<Duration> busy_times(loop_count);
-  const Duration start_cpu_time = cpu_clock_();
+  const Duration start_cpu_time = probes_.read_thread_cpu_time();
   const TimePoint start_time = ReadClock();
   Sample sample;
   do {
@@ -97,7 +100,7 @@ LoopScheduler::Sample LoopScheduler::RunPeriod(LoopGroup& group, size_t loop_cou
   } while (sample.duration < kLoadSamplingPeriod && !is_interrupted);
   // A preempted thread also seems busy, and another thread would only preempt more.
   const double busy_seconds = ToSeconds(std::reduce(busy_times.begin(), busy_times.end()));
-  const double cpu_seconds = ToSeconds(cpu_clock_() - start_cpu_time);
+  const double cpu_seconds = ToSeconds(probes_.read_thread_cpu_time() - start_cpu_time);
   const double on_core_share = busy_seconds > cpu_seconds ? cpu_seconds / busy_seconds : 1;
   for (const Duration busy_time : busy_times) {
     sample.utilizations.push_back(on_core_share * ToSeconds(busy_time) /
@@ -134,9 +137,17 @@ void LoopScheduler::ReleaseReassignedLoops(size_t thread_index) {
 
 void LoopScheduler::RecordSample(std::span<const size_t> loop_indexes, const Sample& sample) {
   const TimePoint now = ReadClock();
-  const bool is_overloaded =
-      sample.duration >= kLoadSamplingPeriod &&
-      std::reduce(sample.utilizations.begin(), sample.utilizations.end()) > kMaxThreadUtilization;
+  const double utilization =
+      sample.duration >= kLoadSamplingPeriod
+          ? std::reduce(sample.utilizations.begin(), sample.utilizations.end())
+          : 0;
+  const bool may_reassign =
+      now >= next_assignment_time_ &&
+      (used_thread_count_ > 1 || utilization > kLimitsWithIdleCores.overloaded);
+  const size_t available_core_count = may_reassign ? EstimateAvailableCores(now) : 0;
+  const UtilizationLimits& limits =
+      used_thread_count_ < available_core_count ? kLimitsWithIdleCores : kLimitsWithoutIdleCores;
+  const bool is_overloaded = utilization > limits.overloaded;
   // The averages are too low for a load that has just risen.
   const double decay = is_overloaded ? 0 : ComputeLoadDecay(sample.duration);
   for (size_t index = 0; index < loop_indexes.size(); ++index) {
@@ -144,12 +155,21 @@ void LoopScheduler::RecordSample(std::span<const size_t> loop_indexes, const Sam
     scheduled.utilization = std::lerp(sample.utilizations[index], scheduled.utilization, decay);
     scheduled.sample_time = now;
   }
-  if (now >= next_assignment_time_ && (is_overloaded || used_thread_count_ > 1)) {
-    ReassignLoops(is_overloaded && loop_indexes.size() > 1);
-  }
+  if (may_reassign) ReassignLoops(available_core_count, is_overloaded && loop_indexes.size() > 1);
 }
 
-void LoopScheduler::ReassignLoops(bool is_overloaded) {
+size_t LoopScheduler::EstimateAvailableCores(TimePoint now) {
+  const double idle_core_count = probes_.count_idle_cores();
+  average_idle_core_count_ =
+      std::lerp(idle_core_count, average_idle_core_count_,
+                ComputeLoadDecay(now - std::exchange(idle_core_sample_time_, now)));
+  // Growing needs a second idle core, also at this moment: other processes may have just grown.
+  const double added_count = std::min(idle_core_count, average_idle_core_count_) - 1;
+  if (added_count >= 1) return used_thread_count_ + static_cast<size_t>(added_count);
+  return used_thread_count_ - (average_idle_core_count_ < 0 ? 1 : 0);
+}
+
+void LoopScheduler::ReassignLoops(size_t available_core_count, bool is_overloaded) {
   const TimePoint now = ReadClock();
   std::vector<double> utilizations;
   std::vector<double> thread_utilizations(threads_.size());
@@ -157,7 +177,8 @@ void LoopScheduler::ReassignLoops(bool is_overloaded) {
     utilizations.push_back(scheduled.GetUtilization(now));
     thread_utilizations[scheduled.assigned_thread] += utilizations.back();
   }
-  const std::vector<size_t> thread_indexes = AssignLoopsToThreads(utilizations, threads_.size());
+  const std::vector<size_t> thread_indexes =
+      AssignLoopsToThreads(utilizations, available_core_count, threads_.size());
   const size_t thread_count = std::ranges::max(thread_indexes) + 1;
   const double previous_peak = std::ranges::max(thread_utilizations);
   std::ranges::fill(thread_utilizations, 0);
@@ -165,11 +186,13 @@ void LoopScheduler::ReassignLoops(bool is_overloaded) {
     thread_utilizations[thread_indexes[index]] += utilizations[index];
   }
   // A move costs the loop its cache, so an equally good assignment is not applied.
-  const bool relieves_overload = is_overloaded && (thread_count > used_thread_count_ ||
-                                                   std::ranges::max(thread_utilizations) <
-                                                       kMaxThreadUtilization * previous_peak);
+  const bool relieves_overload =
+      is_overloaded && (thread_count > used_thread_count_ ||
+                        std::ranges::max(thread_utilizations) < kMaxRebalancedPeak * previous_peak);
   if (!relieves_overload && thread_count >= used_thread_count_) return;
   loops_.front().loop->CountEvent(relieves_overload ? "io.loops_spread" : "io.loops_packed");
+  average_idle_core_count_ +=
+      static_cast<double>(used_thread_count_) - static_cast<double>(thread_count);
   used_thread_count_ = thread_count;
   next_assignment_time_ = now + kLoadSamplingPeriod;
   for (size_t index = 0; index < loops_.size(); ++index) {

@@ -14,6 +14,7 @@
 
 #include "base/result.h"
 #include "io/clock.h"
+#include "io/thread.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
@@ -21,19 +22,23 @@ namespace walbd {
 class LoopGroup;
 
 // Runs event loops on as few threads as their load needs
-// (journal/gateway-write-path.md). The loops are assigned anew, by AssignLoopsToThreads, when a
+// (journal/tail-latency.md). The loops are assigned anew, by AssignLoopsToThreads, when a
 // thread is overloaded or fewer threads would suffice. A loop moves only between iterations, so its
 // objects need no locks, but they must not keep thread-local state.
 class LoopScheduler {
  public:
-  // Returns the CPU time of the calling thread.
-  using CpuClock = std::function<Duration()>;
+  // What the scheduler asks the kernel. Tests replace it.
+  struct SystemProbes {
+    std::function<Duration()> read_thread_cpu_time;
+    std::function<int()> count_idle_cores;
+  };
 
   // Starts a thread for each loop, but no more than there are cores. All loops begin on the first
   // thread, and outlive the scheduler.
   static Result<std::unique_ptr<LoopScheduler>> Start(const std::string& name,
                                                       std::span<UringLoop* const> loops,
-                                                      CpuClock cpu_clock = ReadThreadCpuTime);
+                                                      SystemProbes probes = {ReadThreadCpuTime,
+                                                                             CountIdleCores});
   LoopScheduler(const LoopScheduler&) = delete;
   LoopScheduler& operator=(const LoopScheduler&) = delete;
   // Joins the threads. The caller's thread may use the loops afterwards.
@@ -62,7 +67,7 @@ class LoopScheduler {
     Duration duration{};
   };
 
-  LoopScheduler(std::span<UringLoop* const> loops, CpuClock cpu_clock);
+  LoopScheduler(std::span<UringLoop* const> loops, SystemProbes probes);
 
   void RunThread(size_t thread_index);
   // Runs `group` for one sampling period, or until `is_interrupted` is set.
@@ -76,15 +81,20 @@ class LoopScheduler {
   std::vector<size_t> TakeLoops(size_t thread_index, std::optional<size_t> first_index);
   void ReleaseReassignedLoops(size_t thread_index);
   void RecordSample(std::span<const size_t> loop_indexes, const Sample& sample);
-  void ReassignLoops(bool is_overloaded);
+  // Returns how many cores the threads can have without preempting others: those that they use, and
+  // the machine's idle ones except for a reserve.
+  size_t EstimateAvailableCores(TimePoint now);
+  void ReassignLoops(size_t available_core_count, bool is_overloaded);
   // Makes the thread read the assignment and `is_stopping_` again.
   void InterruptThread(size_t thread_index);
 
-  const CpuClock cpu_clock_;
+  const SystemProbes probes_;
   std::deque<Thread> threads_;
   std::mutex mutex_;  // Guards the members below.
   std::vector<ScheduledLoop> loops_;
   size_t used_thread_count_ = 1;
+  double average_idle_core_count_ = 0;  // As of `idle_core_sample_time_`.
+  TimePoint idle_core_sample_time_;
   TimePoint next_assignment_time_;
   bool is_stopping_ = false;
 };

@@ -30,23 +30,24 @@ void Poller::Registration::Remove() {
   if (events_ == 0) return;
   ::epoll_ctl(poller_.epoll_.Get(), EPOLL_CTL_DEL, descriptor_, nullptr);
   events_ = 0;
-  for (epoll_event& event : std::span(poller_.events_).first(poller_.event_count_)) {
+  for (epoll_event& event : poller_.pending_events_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
 }
 
 bool Poller::Wait(std::optional<Duration> timeout) {
+  if (HasPendingEvents()) return true;
   const timespec time = ToTimespec(timeout.value_or(Duration::zero()));
   const int count = ::epoll_pwait2(epoll_.Get(), events_.data(), static_cast<int>(events_.size()),
                                    timeout ? &time : nullptr, nullptr);
   WALBD_CHECK(count >= 0 || errno == EINTR);
-  event_count_ = std::max(count, 0);
+  pending_events_ = std::span(events_).first(std::max(count, 0));
   event_interval_ = Duration::zero();
-  if (event_count_ == 0) return false;
+  if (pending_events_.empty()) return false;
   // The loop also loads the registrations into the cache in parallel.
   const TimePoint now = ReadClock();
   TimePoint last_ready_time;
-  for (const epoll_event& event : std::span(events_).first(event_count_)) {
+  for (const epoll_event& event : pending_events_) {
     auto& registration = *static_cast<Registration*>(event.data.ptr);
     last_ready_time = std::max(last_ready_time, std::exchange(registration.ready_time_, now));
   }
@@ -54,12 +55,13 @@ bool Poller::Wait(std::optional<Duration> timeout) {
   return true;
 }
 
-void Poller::DispatchEvents() {
-  for (const epoll_event& event : std::span(events_).first(event_count_)) {
+void Poller::DispatchEvents(size_t max_event_count) {
+  for (size_t count = 0; count < max_event_count && HasPendingEvents(); ++count) {
+    const epoll_event event = pending_events_.front();
+    pending_events_ = pending_events_.subspan(1);
     auto* registration = static_cast<Registration*>(event.data.ptr);
     if (registration != nullptr) registration->callback_(uint32_t{event.events});
   }
-  event_count_ = 0;
 }
 
 }  // namespace walbd

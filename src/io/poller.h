@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "base/result.h"
@@ -49,17 +50,21 @@ class Poller {
   int GetDescriptor() const { return epoll_.Get(); }
 
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
-  // A signal or an io_uring completion may end the wait early.
+  // A signal or an io_uring completion may end the wait early. It returns true at once while
+  // HasPendingEvents.
   bool Wait(std::optional<Duration> timeout);
+  // Whether DispatchEvents has left events of the last Wait.
+  bool HasPendingEvents() const { return !pending_events_.empty(); }
   // The shortest time since a descriptor of the last Wait was ready before, or zero without any.
   Duration GetEventInterval() const { return event_interval_; }
-  // Runs the callbacks for the last Wait.
-  void DispatchEvents();
+  // Runs the callbacks for up to `max_event_count` pending events. A descriptor may have ceased to
+  // be ready since the Wait.
+  void DispatchEvents(size_t max_event_count = SIZE_MAX);
 
  private:
   FileDescriptor epoll_;
   std::array<epoll_event, 256> events_{};
-  size_t event_count_ = 0;
+  std::span<epoll_event> pending_events_;  // A part of `events_`.
   Duration event_interval_{};
 };
 

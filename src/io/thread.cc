@@ -2,9 +2,11 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <system_error>
 #include <utility>
 
@@ -41,6 +43,21 @@ size_t CountUsableCores() {
   std::array<cpu_set_t, 8> cores{};  // Linux supports 8,192.
   WALBD_CHECK(::sched_getaffinity(0, sizeof(cores), cores.data()) == 0);
   return CPU_COUNT_S(sizeof(cores), cores.data());
+}
+
+int CountIdleCores() {
+  static const auto kCoreCount = static_cast<int>(std::thread::hardware_concurrency());
+  std::ifstream file("/proc/loadavg");
+  std::string load_average;
+  int runnable_count = 0;
+  file >> load_average >> load_average >> load_average >> runnable_count;
+  return file ? kCoreCount - runnable_count : 0;
+}
+
+int64_t CountPreemptions() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
 }  // namespace walbd

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "io/clock.h"
+#include "io/loop_group.h"
 #include "io/poller.h"
 #include "io/ring.h"
 #include "io/socket_listener.h"
@@ -14,6 +15,10 @@
 
 namespace walbd {
 namespace {
+
+// Bounds an iteration of a saturated loop. Its payloads then stay in the cache, and the flusher,
+// which needs several iterations for a round, keeps up (journal/tail-latency.md).
+constexpr size_t kMaxEventsPerIteration = 16;
 
 struct ReadableWatch final : Watch {
   ReadableWatch(Poller& poller, std::move_only_function<void()> on_readable)
@@ -43,6 +48,7 @@ Result<std::unique_ptr<UringLoop>> UringLoop::Create() {
 UringLoop::UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event)
     : poller_(std::make_unique<Poller>(std::move(epoll))),
       socket_context_(std::make_unique<SocketContext>(*this, *poller_)),
+      own_group_(std::make_unique<LoopGroup>(std::array{this})),
       wakeup_event_(std::move(wakeup_event)) {}
 
 UringLoop::~UringLoop() {
@@ -81,15 +87,16 @@ void UringLoop::RunPostedFunctions() {
 }
 
 void UringLoop::RunIteration() {
-  if (waiter_.Wait(*this)) HandleEvents();
+  std::array<Duration, 1> busy_times{};
+  own_group_->RunRound(busy_times);
 }
 
 int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() ||
-                        has_posted_functions_ ||
+  const bool has_work = poller_->HasPendingEvents() || !socket_context_->streams_to_flush.empty() ||
+                        polled_sources_.HasWork() || has_posted_functions_ ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }
@@ -103,17 +110,23 @@ Duration UringLoop::GetEventInterval() const { return poller_->GetEventInterval(
 
 Duration UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
-  poller_->DispatchEvents();
+  if (!has_pending_events_) {
+    // After a pause between the iterations, the events have probably arrived in that pause.
+    const bool is_saturated = *iteration_time_ - end_time_ < (end_time_ - collection_time_) / 4;
+    arrival_time_ = is_saturated ? collection_time_ : *iteration_time_;
+    collection_time_ = *iteration_time_;
+  }
+  poller_->DispatchEvents(kMaxEventsPerIteration);
+  has_pending_events_ = poller_->HasPendingEvents();
   if (has_posted_functions_) RunPostedFunctions();
   if (ring_) ring_->DispatchCompletions();
   polled_sources_.DoWork(*iteration_time_);
   RunDeferredTimers();
   SubmitOutput();
   if (RunTimers()) SubmitOutput();
-  const Duration duration = ReadClock() - *iteration_time_;
+  end_time_ = ReadClock();
+  const Duration duration = end_time_ - *iteration_time_;
   busy_time_ += duration;
-  previous_start_time_ = *iteration_time_;
-  previous_duration_ = duration;
   iteration_time_.reset();
   return duration;
 }
@@ -173,10 +186,8 @@ Result<Ring*> UringLoop::GetRing() {
 
 TimePoint UringLoop::GetTime() const { return iteration_time_ ? *iteration_time_ : ReadClock(); }
 
-// After a pause between the iterations, the events have probably arrived in that pause.
 Duration UringLoop::GetQueueingDelay() const {
-  const Duration pause = GetTime() - previous_start_time_ - previous_duration_;
-  return pause < previous_duration_ / 4 ? previous_duration_ : Duration::zero();
+  return iteration_time_ ? *iteration_time_ - arrival_time_ : Duration::zero();
 }
 
 uint64_t UringLoop::GenerateRandom() {

@@ -17,13 +17,13 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/event_loop.h"
-#include "io/event_waiter.h"
 #include "io/file_descriptor.h"
 #include "io/polled_source.h"
 #include "io/tls/session.h"
 
 namespace walbd {
 
+class LoopGroup;
 class Poller;
 class Ring;
 struct SocketContext;
@@ -47,9 +47,10 @@ class Watch {
 // be called from another. A thread that has submitted disk I/O must live until that has completed.
 //
 // Disk I/O goes through io_uring. Sockets use epoll and non-blocking system calls
-// (journal/socket-io.md). An iteration handles ready descriptors and disk completions, and submits
-// the disk I/O and sends that they cause. Only then does it run the timers that are due, so a reply
-// does not wait for the background work that they resume. All of it has one clock reading.
+// (journal/socket-io.md). An iteration handles up to 16 ready descriptors and all disk completions,
+// and submits the disk I/O and sends that they cause. Only then does it run the timers that are
+// due, so a reply does not wait for the background work that they resume. All of it has one clock
+// reading.
 class UringLoop final : public EventLoop {
  public:
   static Result<std::unique_ptr<UringLoop>> Create();
@@ -130,10 +131,12 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Ring> ring_;
   std::unique_ptr<Watch> ring_watch_;
   PolledSourceSet polled_sources_;
-  EventWaiter waiter_;
+  std::unique_ptr<LoopGroup> own_group_;     // Of this loop alone, for Run and RunTask.
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
-  TimePoint previous_start_time_;            // Of the previous iteration.
-  Duration previous_duration_{};
+  TimePoint collection_time_;                // Of the iteration that has collected the events.
+  TimePoint arrival_time_;                   // The earliest at which they have become ready.
+  TimePoint end_time_;                       // Of the previous iteration.
+  bool has_pending_events_ = false;          // Whether that has left some of the events.
   Duration busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;
   std::array<uint64_t, 32> random_values_{};

@@ -118,19 +118,10 @@ Status Node::StartThreads(size_t index) {
     loops.push_back(loop.get());
     store.watchdogs.emplace_back(loop_, *loop, "store " + options_.stores[index].path);
   }
-  if (options_.shares_threads) {
-    Result<std::unique_ptr<LoopScheduler>> scheduler =
-        LoopScheduler::Start(fmt::format("store{}-io", index), loops);
-    if (!scheduler) return std::unexpected(scheduler.error());
-    store.scheduler = std::move(*scheduler);
-    return {};
-  }
-  for (UringLoop* loop : loops) {
-    Result<std::unique_ptr<LoopRunner>> thread =
-        LoopRunner::Start(fmt::format("store{}-shard{}", index, store.threads.size()), *loop);
-    if (!thread) return std::unexpected(thread.error());
-    store.threads.push_back(std::move(*thread));
-  }
+  Result<std::unique_ptr<LoopScheduler>> scheduler =
+      LoopScheduler::Start(fmt::format("store{}-io", index), loops);
+  if (!scheduler) return std::unexpected(scheduler.error());
+  store.scheduler = std::move(*scheduler);
   return {};
 }
 

@@ -7,7 +7,6 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "io/loop_runner.h"
 #include "io/loop_scheduler.h"
 #include "io/uring_loop.h"
 #include "metadata/etcd_client.h"
@@ -27,8 +26,7 @@ class Node {
     // While threads run the loops, these two are used only on the first loop.
     std::unique_ptr<KeyValueStore> metadata;
     std::unique_ptr<StoreHost> host;
-    std::vector<std::unique_ptr<LoopRunner>> threads;
-    std::unique_ptr<LoopScheduler> scheduler;  // Replaces `threads`. See NodeOptions.
+    std::unique_ptr<LoopScheduler> scheduler;
     std::list<ThreadWatchdog> watchdogs;
   };
 

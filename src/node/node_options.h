@@ -30,10 +30,6 @@ struct NodeOptions {
                          kMaxShardCount};  // `published_progress` is fetched from etcd.
   ReplicaOptions replica;
   bool volatile_cache = false;
-  // Runs a store's shards on as few threads as their load needs, which halves the wakeups of an
-  // idle node. It is off because its latency under load is unmeasured. Turn it on where several
-  // nodes, or VMs, share the cores (journal/shards.md).
-  bool shares_threads = false;
   // Its content changes when the hypervisor restores or clones this machine. It may be missing.
   std::string generation_id_file = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
 };

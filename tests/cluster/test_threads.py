@@ -10,9 +10,8 @@ VOLUME_COUNT = 8
 
 
 @pytest.mark.threads
-@pytest.mark.parametrize("cluster_options", [
-    {"encrypt_local": True, "gateways": 2, "volatile_cache": False, "share_threads": is_shared,
-     **SHARDED_NODE_SETTINGS} for is_shared in (False, True)], ids=["fixed", "shared"])
+@pytest.mark.cluster_options(encrypt_local=True, gateways=2, volatile_cache=False,
+                             **SHARDED_NODE_SETTINGS)
 @pytest.mark.parametrize("file_system", ["tmpfs", "ext4"])
 def test_encrypted_load_while_a_node_is_killed_and_stopped(cluster, create_volume):
     volumes = [create_volume(f"volume{index}", 8 * MIB) for index in range(VOLUME_COUNT)]

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <future>
 #include <memory>
 #include <set>
@@ -22,7 +23,7 @@ namespace {
 
 // A thread that is often preempted does not count as overloaded. While `is_loaded` is set, this
 // clock counts all elapsed time as CPU time, so that the tests do not depend on other processes.
-LoopScheduler::CpuClock MakeUnpreemptedClock(const std::atomic<bool>& is_loaded) {
+std::function<Duration()> MakeUnpreemptedClock(const std::atomic<bool>& is_loaded) {
   return [&is_loaded] {
     thread_local TimePoint last_time = ReadClock();
     thread_local Duration last_cpu_time = ReadThreadCpuTime();
@@ -75,7 +76,9 @@ class LoopSchedulerTest : public ::testing::Test {
   LoopSchedulerTest() {
     std::vector<UringLoop*> loops;
     while (loops.size() < kLoopCount) loops.push_back(loops_.emplace_back(is_loaded_).loop.get());
-    scheduler_ = LoopScheduler::Start("test", loops, MakeUnpreemptedClock(is_loaded_)).value();
+    scheduler_ =
+        LoopScheduler::Start("test", loops, {MakeUnpreemptedClock(is_loaded_), CountIdleCores})
+            .value();
   }
 
   size_t CountThreads() const {
@@ -144,19 +147,29 @@ TEST_F(LoopSchedulerTest, LoopsHandleEveryEventWhileTheyMove) {
 using ThreadIndexes = std::vector<size_t>;
 
 TEST(AssignLoopsToThreadsTest, LightLoopsShareOneThread) {
-  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.1, 0.0, 0.3, 0.2}, 4), (ThreadIndexes{0, 0, 0, 0}));
+  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.1, 0.0, 0.3, 0.2}, 0, 4),
+            (ThreadIndexes{0, 0, 0, 0}));
 }
 
 TEST(AssignLoopsToThreadsTest, UnevenLoopsAreBalancedOverTheFewestThreads) {
-  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.2, 0.6, 0.2, 0.2}, 4), (ThreadIndexes{1, 0, 1, 1}));
+  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.2, 0.6, 0.2, 0.2}, 0, 4),
+            (ThreadIndexes{1, 0, 1, 1}));
 }
 
 TEST(AssignLoopsToThreadsTest, IdleLoopsStayBesideASaturatedLoop) {
-  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.001, 1.0, 0.0}, 3), (ThreadIndexes{0, 0, 0}));
+  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.001, 1.0, 0.0}, 0, 3), (ThreadIndexes{0, 0, 0}));
+}
+
+TEST(AssignLoopsToThreadsTest, ModerateLoadSpreadsOnlyOverAvailableCores) {
+  const std::vector utilizations = {0.33, 0.32, 0.31, 0.3};
+  EXPECT_EQ(AssignLoopsToThreads(utilizations, 8, 4), (ThreadIndexes{0, 1, 2, 3}));
+  EXPECT_EQ(AssignLoopsToThreads(utilizations, 3, 4), (ThreadIndexes{0, 1, 2, 2}));
+  EXPECT_EQ(AssignLoopsToThreads(utilizations, 1, 4), (ThreadIndexes{0, 1, 1, 0}));
 }
 
 TEST(AssignLoopsToThreadsTest, ThreadCountIsLimited) {
-  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.9, 0.8, 0.7, 0.6}, 2), (ThreadIndexes{0, 1, 1, 0}));
+  EXPECT_EQ(AssignLoopsToThreads(std::vector{0.9, 0.8, 0.7, 0.6}, 0, 2),
+            (ThreadIndexes{0, 1, 1, 0}));
 }
 
 }  // namespace

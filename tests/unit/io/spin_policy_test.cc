@@ -43,11 +43,35 @@ TEST(SpinPolicyTest, NeverSpinsForInfrequentRequestsWithThreeQuickReplies) {
 
 TEST(SpinPolicyTest, SuspendsSpinningAfterPreemption) {
   SpinPolicy policy = MakePolicy(20us, 20);
-  policy.RecordPoll(kNow - SpinPolicy::kSpinLimit, kNow);
+  policy.RecordPreemption(kNow - 4ms, kNow);
   EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kSpinLimit);
-  policy.RecordPoll(kNow - 30s, kNow);
+  policy.RecordPreemption(kNow - 30s, kNow);
   EXPECT_EQ(policy.GetSpinLimit(kNow + 50ms), 0us);
   EXPECT_EQ(policy.GetSpinLimit(kNow + 1s), SpinPolicy::kSpinLimit);
+}
+
+TEST(SpinPolicyTest, LosesLittleTimeToAProcessThatTakesTheCoreAtEveryPoll) {
+  constexpr Duration kTimeSlice = 4ms;
+  SpinPolicy policy = MakePolicy(20us, 20);
+  Duration lost_time{};
+  for (TimePoint now = kNow; now < kNow + 10s; now += kTimeSlice) {
+    if (policy.GetSpinLimit(now) == 0us) continue;
+    policy.RecordPreemption(now, now + kTimeSlice);
+    lost_time += kTimeSlice;
+  }
+  EXPECT_GT(lost_time, 10'000ms / 40);
+  EXPECT_LT(lost_time, 10'000ms / 30);
+}
+
+TEST(SpinPolicyTest, BusyThreadSpinsAlthoughItsWakeupsAreSlow) {
+  SpinPolicy policy;
+  for (int index = 0; index < 100; ++index) {
+    policy.RecordWait(2ms, 10ms);
+    policy.RecordWork(1ms);
+  }
+  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
+  policy.RecordWait(100ms, 100ms);
+  EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
 }
 
 TEST(SpinPolicyTest, SpinsThroughDiskWritesOnlyWhileTheyAreBackToBack) {
@@ -58,8 +82,9 @@ TEST(SpinPolicyTest, SpinsThroughDiskWritesOnlyWhileTheyAreBackToBack) {
 // Returns the share of Poisson events from 200 sources before which the thread would poll.
 double ComputePolledShare(double events_per_second) {
   constexpr int kEventCount = 100'000;
+  constexpr Duration kServiceTime = 20us;
   std::mt19937_64 random(1);
-  std::exponential_distribution<double> gap_ns(events_per_second / 1e9);
+  std::exponential_distribution<double> gap_ns(1 / (1e9 / events_per_second - kServiceTime / 1ns));
   std::array<Duration, 200> event_times{};
   Duration now = 1h;
   SpinPolicy policy;
@@ -67,7 +92,8 @@ double ComputePolledShare(double events_per_second) {
   for (int index = 0; index < kEventCount; ++index) {
     polled_count += policy.GetSpinLimit(kNow) > 0us ? 1 : 0;
     const Duration wait(static_cast<int64_t>(gap_ns(random)));
-    now += wait;
+    now += wait + kServiceTime;
+    policy.RecordWork(kServiceTime);
     policy.RecordWait(wait, now - std::exchange(event_times[random() % event_times.size()], now));
   }
   return static_cast<double>(polled_count) / kEventCount;
