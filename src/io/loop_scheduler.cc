@@ -98,10 +98,14 @@ LoopScheduler::Sample LoopScheduler::RunPeriod(LoopGroup& group, size_t loop_cou
     group.RunRound(busy_times);
     sample.duration = std::max(ReadClock() - start_time, Duration(1));
   } while (sample.duration < kLoadSamplingPeriod && !is_interrupted);
-  // A preempted thread also seems busy, and another thread would only preempt more.
+  // A preempted thread also seems busy, and another thread would only preempt more. One that never
+  // waits does need another, because it gets no larger share of its core.
   const double busy_seconds = ToSeconds(std::reduce(busy_times.begin(), busy_times.end()));
   const double cpu_seconds = ToSeconds(probes_.read_thread_cpu_time() - start_cpu_time);
-  const double on_core_share = busy_seconds > cpu_seconds ? cpu_seconds / busy_seconds : 1;
+  const bool is_saturated =
+      busy_seconds > kLimitsWithoutIdleCores.overloaded * ToSeconds(sample.duration);
+  const double on_core_share =
+      busy_seconds > cpu_seconds && !is_saturated ? cpu_seconds / busy_seconds : 1;
   for (const Duration busy_time : busy_times) {
     sample.utilizations.push_back(on_core_share * ToSeconds(busy_time) /
                                   ToSeconds(sample.duration));
