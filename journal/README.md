@@ -28,6 +28,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Erasing foreign signatures](foreign-signatures.md)
 - [Rebuilding a store that cannot be opened](damaged-store-rebuild.md)
 - [Snapshots by copy-on-write in the flusher](snapshots.md)
+- [Clones that the stores do not know of, and rollback as a client](clones.md)
 
 ## Replication and repair
 

@@ -58,6 +58,9 @@ Admission reserves extents for the blocks that an entry may preserve, so the flu
 - A move between shards withheld the replica's spill reserve twice, which displaced the snapshot reserve of a full store in the crash test. A move now needs
   those extents to be spare.
 
+A discard was first charged for every block of its mapped extents, so on a full store it could wait although it would copy nothing. It is now charged only for the blocks
+that are no holes, unless the extent has an unflushed write. A refused discard loads the checksum pages that show the holes.
+
 An import replaces the last delta, which can outdate the charges of admitted entries. On a full store the flusher then marks the snapshot
 incomplete and goes on, and the replica imports it again.
 
@@ -124,8 +127,7 @@ not measured: the machine has no instruction counter.
    dirty bitmap and incremental exports. Gateways may not send that yet, because its `end_seq` forces a flush round.
 2. Placement and moves must add the snapshots' bytes and reservation to a volume's size.
 3. `volume verify` for snapshots, their space in `status`, and a list of a snapshot's allocated blocks, so that an export skips holes.
-4. Snapshots of several volumes at one instant, rollback and clones.
+4. Snapshots of several volumes at one instant.
 5. `snapshot create` waits for the flush of the marker, and so for the flusher's backlog. The commit would suffice.
 6. The names are only in etcd.
-7. A discard is charged for the holes of its mapped extents. On a store with no spare extent beyond its reservations, it can wait although it would copy nothing.
-8. The targets for a 100 GiB volume, for a fleet after a snapshot of every volume, and for latency during a deletion have no benchmark rows.
+7. The targets for a 100 GiB volume, for a fleet after a snapshot of every volume, and for latency during a deletion have no benchmark rows.

@@ -344,6 +344,21 @@ Task<Status> SetStoreDrainingKey(ClusterAccess cluster, uint64_t store_id,
   co_return revision ? Status() : std::unexpected(revision.error());
 }
 
+// A clone reads an ancestor from one replica, but that may be the one that fails next.
+void AddBlockedClones(const ClusterStatus& status, std::vector<StopBlocker>& blockers) {
+  std::set<std::string> blocked_names;
+  for (const StopBlocker& blocker : blockers) blocked_names.insert(blocker.volume_name);
+  for (const VolumeStatus& volume : status.volumes) {
+    const VolumeLayout& layout = volume.record.layout;
+    const auto& ancestors = layout.settings.clone.ancestors;
+    const auto blocked = std::ranges::find_if(ancestors, [&](const Ancestor& ancestor) {
+      return blocked_names.contains(ancestor.volume_name);
+    });
+    if (blocked == ancestors.end() || blocked_names.contains(layout.name)) continue;
+    blockers.push_back({layout.name, "it inherits blocks from " + blocked->volume_name});
+  }
+}
+
 }  // namespace
 
 Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names, std::string rack) {
@@ -512,6 +527,7 @@ Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
     }
     blockers.push_back({volume.record.layout.name, absl::StrJoin(reasons, "; ")});
   }
+  AddBlockedClones(*status, blockers);
   co_return blockers;
 }
 

@@ -58,7 +58,7 @@ struct StopBlocker {
 
 // Returns the volumes with a voter on one of the nodes that would be left without a quorum of
 // current, undamaged replicas if all of the nodes stopped. Nodes in maintenance count as stopped.
-// It also returns their volumes that lack a current record.
+// It also returns their volumes that lack a current record, and the clones of all these.
 Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
                                                         NodeNames node_names);
 

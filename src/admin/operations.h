@@ -18,6 +18,7 @@
 // The comments at the top of controller/admin.h apply.
 
 #include "admin/attachment_operations.h"  // IWYU pragma: export
+#include "admin/clone_operations.h"       // IWYU pragma: export
 #include "admin/node_operations.h"        // IWYU pragma: export
 #include "admin/snapshot_operations.h"    // IWYU pragma: export
 #include "admin/volume_operations.h"      // IWYU pragma: export

@@ -19,13 +19,36 @@ constexpr size_t kMaxConcurrentVolumeCount = 64;
 // A gateway releases a volume shortly after its last connection closes.
 constexpr Duration kDeletionDetachTimeout = 1s;
 
-Result<VolumeSpec> MakeVolumeSpec(const CreateVolumeOperation& operation) {
-  VolumeSpec spec{operation.name, operation.size_bytes, {.is_importing = operation.is_importing}};
-  Status status = spec.Validate();
+Task<Result<VolumeSpec>> MakeVolumeSpec(ClusterAccess cluster,
+                                        const CreateVolumeOperation& operation) {
+  const bool has_default_size = operation.source && operation.size_bytes == 0;
+  Status status =
+      VolumeSpec{operation.name, has_default_size ? kBlockSize : operation.size_bytes}.Validate();
   if (status) status = operation.settings.Validate();
-  if (status) status = operation.settings.ApplyTo(spec.settings);
-  if (!status) return std::unexpected(std::move(status.error()));
-  return spec;
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  Result<VolumeSpec> spec;
+  if (operation.source) spec = co_await PrepareClone(cluster, *operation.source);
+  if (!spec) co_return spec;
+  if (!has_default_size && operation.size_bytes < spec->size_bytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "size {} is below the snapshot's {} bytes",
+                        operation.size_bytes, spec->size_bytes);
+  }
+  spec->name = operation.name;
+  spec->size_bytes = std::max(spec->size_bytes, operation.size_bytes);
+  spec->settings.is_importing = operation.is_importing;
+  status = operation.settings.ApplyTo(spec->settings);
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  co_return spec;
+}
+
+// Returns the end of an audit line.
+std::string DescribeSource(const std::optional<CloneSource>& source) {
+  if (!source) return "";
+  return fmt::format(" from snapshot {} of volume {}", source->snapshot_name, source->volume_name);
+}
+
+uint64_t GetParentSnapshotId(const VolumeSettings& settings) {
+  return settings.clone.HasParent() ? settings.clone.ancestors.front().snapshot_id : 0;
 }
 
 Task<Status> RequireFormatForLabels(ClusterAccess cluster, const SettingsChange& change) {
@@ -34,9 +57,10 @@ Task<Status> RequireFormatForLabels(ClusterAccess cluster, const SettingsChange&
   co_return co_await catalog.RequireFormatVersion(kFeatureFormatVersion, "a label");
 }
 
-// Replaces the result of a creation of `name` that found the name taken, if `operation` allows it.
+// Replaces the result of a creation of `spec` that found the name taken, if `operation` allows it.
 Task<> AcceptExistingVolume(ClusterAccess cluster, const CreateVolumeOperation& operation,
-                            std::string name, Result<VolumeLayout>& result) {
+                            const VolumeSpec& spec, Result<VolumeLayout>& result) {
+  const std::string& name = spec.name;
   if (result || result.error().code != ErrorCode::kAlreadyExists || !operation.allows_existing)
     co_return;
   Catalog catalog(cluster.metadata);
@@ -47,9 +71,12 @@ Task<> AcceptExistingVolume(ClusterAccess cluster, const CreateVolumeOperation& 
   }
   if (!result) co_return;
   VolumeSettings settings = result->settings;
-  if (result->size_bytes != operation.size_bytes) {
+  if (result->size_bytes != spec.size_bytes) {
     result = MakeError(ErrorCode::kAlreadyExists, "volume {} already exists with {} bytes", name,
                        result->size_bytes);
+  } else if (GetParentSnapshotId(settings) != GetParentSnapshotId(spec.settings)) {
+    result =
+        MakeError(ErrorCode::kAlreadyExists, "volume {} already exists with another parent", name);
   } else if (!operation.settings.ApplyTo(settings) || settings != result->settings) {
     result =
         MakeError(ErrorCode::kAlreadyExists, "volume {} already exists with other settings", name);
@@ -63,7 +90,7 @@ Task<Result<VolumeLayout>> CreateOrAcceptVolume(ClusterAccess cluster,
                                             ? operation.queue->CreateVolume(spec)
                                             : CreateVolume(cluster, spec);
   Result<VolumeLayout> layout = co_await std::move(creation);
-  co_await AcceptExistingVolume(cluster, operation, spec.name, layout);
+  co_await AcceptExistingVolume(cluster, operation, spec, layout);
   co_return layout;
 }
 
@@ -116,12 +143,12 @@ Task<Result<VolumeLayout>> ChangeSettings(ClusterAccess cluster,
 
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
                                             CreateVolumeOperation operation) {
-  const Result<VolumeSpec> spec = MakeVolumeSpec(operation);
+  const Result<VolumeSpec> spec = co_await MakeVolumeSpec(cluster, operation);
   if (!spec) co_return std::unexpected(spec.error());
   const Status supported = co_await RequireFormatForLabels(cluster, operation.settings);
   if (!supported) co_return std::unexpected(supported.error());
-  const std::string action =
-      fmt::format("create volume {} of {} bytes", spec->name, spec->size_bytes);
+  const std::string action = fmt::format("create volume {} of {} bytes{}", spec->name,
+                                         spec->size_bytes, DescribeSource(operation.source));
   co_return co_await RunAudited(cluster, action, CreateOrAcceptVolume(cluster, operation, *spec));
 }
 
@@ -131,7 +158,7 @@ Task<Result<std::vector<Result<VolumeLayout>>>> ExecuteOperation(
     co_return MakeError(ErrorCode::kInvalidArgument, "count {} is not between 1 and {}",
                         operation.count, CreateVolumeSeriesOperation::kMaxCount);
   }
-  const Result<VolumeSpec> spec = MakeVolumeSpec(operation.volume);
+  const Result<VolumeSpec> spec = co_await MakeVolumeSpec(cluster, operation.volume);
   if (!spec) co_return std::unexpected(spec.error());
   const Status supported = co_await RequireFormatForLabels(cluster, operation.volume.settings);
   if (!supported) co_return std::unexpected(supported.error());
@@ -139,12 +166,13 @@ Task<Result<std::vector<Result<VolumeLayout>>>> ExecuteOperation(
   for (size_t index = 0; index < specs.size(); ++index) {
     specs[index].name += fmt::format("-{}", index);
   }
-  AuditBatch audit(cluster, {fmt::format("create volumes {} to {} of {} bytes", specs.front().name,
-                                         specs.back().name, spec->size_bytes)});
+  AuditBatch audit(cluster, {fmt::format("create volumes {} to {} of {} bytes{}",
+                                         specs.front().name, specs.back().name, spec->size_bytes,
+                                         DescribeSource(operation.volume.source))});
   co_await audit.RecordStart();
   std::vector<Result<VolumeLayout>> layouts = co_await CreateVolumes(cluster, specs);
   const IndexedTask accept_existing = [&](size_t index) {
-    return AcceptExistingVolume(cluster, operation.volume, specs[index].name, layouts[index]);
+    return AcceptExistingVolume(cluster, operation.volume, specs[index], layouts[index]);
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentVolumeCount,
                            accept_existing);

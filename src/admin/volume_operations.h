@@ -13,6 +13,7 @@
 #include "admin/replica_move.h"
 #include "admin/settings_change.h"
 #include "controller/admin.h"
+#include "controller/clone_admin.h"
 #include "controller/creation_queue.h"
 
 namespace walbd {
@@ -25,6 +26,8 @@ struct CreateVolumeOperation {
   // Succeeds if the volume exists with this size and with the settings that `settings` names.
   bool allows_existing = false;
   CreationQueue* queue = nullptr;  // Optional.
+  // Makes the volume a clone. `size_bytes` is then 0 for the snapshot's size, or at least that.
+  std::optional<CloneSource> source;
 };
 Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster, CreateVolumeOperation operation);
 

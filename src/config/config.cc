@@ -184,6 +184,7 @@ class SectionReader {
     });
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
     table.ReadSize("memory_limit", gateway.memory_limit_bytes, MemoryBudget::kMinLimitBytes);
+    table.ReadSize("clone_cache_size", gateway.clone_cache_size_bytes, 0);
     table.ReadBoolean("connection_per_volume", gateway.connection_per_volume);
   }
 

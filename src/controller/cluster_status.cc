@@ -7,6 +7,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/catalog_confirmation.h"
+#include "controller/clone_health.h"
 #include "controller/device_class.h"
 #include "controller/kept_replicas.h"
 #include "controller/unrecorded_replicas.h"
@@ -237,6 +238,8 @@ Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string na
   Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
   co_await ReassessVolume(cluster, inspection->topology, inspection->status);
+  const Status assessed = co_await FetchDependentHealth(cluster, inspection->status);
+  if (!assessed) co_return std::unexpected(assessed.error());
   Catalog catalog(cluster.metadata);
   const auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
@@ -291,6 +294,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   co_await ReassessVolumes(cluster, topology, status.volumes);
   co_await DropDeletedVolumes(catalog, status.volumes);
   WarnOfSharedRacks(topology, status);
+  AddDependentHealth(status.volumes);
   WarnOfOtherClasses(topology, status);
   AddGatewayReports(status.gateways, status.volumes);
   Result<CatalogStatus> catalog_status =

@@ -14,6 +14,7 @@
 #include "controller/tombstone_copies.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
+#include "controller/volume_rollback.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 
@@ -22,6 +23,8 @@ namespace {
 
 constexpr size_t kMaxConcurrency = 16;
 constexpr Duration kTombstoneLookupInterval = 60s;
+// The attach fails while the command runs, so this need not exceed the time of a rollback.
+constexpr Duration kRollbackTakeoverDelay = 10s;
 
 bool IsTransitional(const VolumeRecord& record) {
   return record.state == VolumeState::kCreating || record.state == VolumeState::kDeleting;
@@ -113,11 +116,16 @@ void GarbageCollector::FindAbandonedRecords(Garbage& garbage) {
   const TimePoint now = cluster_.stores.GetLoop().GetTime();
   std::map<Revision, TimePoint> first_seen_times;
   for (const auto& [name, record] : cache_.GetVolumes()) {
-    if (!IsTransitional(record)) continue;
+    if (!IsTransitional(record) && !record.layout.settings.rollback) continue;
     const TimePoint first_seen = first_seen_times_.try_emplace(record.revision, now).first->second;
     first_seen_times[record.revision] = first_seen;
-    if (now - first_seen >= abandonment_timeout_) {
-      garbage.abandoned_records[record.layout.volume_id] = record;
+    if (IsTransitional(record)) {
+      if (now - first_seen >= abandonment_timeout_)
+        garbage.abandoned_records[record.layout.volume_id] = record;
+    } else if (now - first_seen >= kRollbackTakeoverDelay &&
+               rollbacks_.GetTaskCount() < kMaxConcurrency &&
+               rollback_volume_ids_.insert(record.layout.volume_id).second) {
+      rollbacks_.Spawn(FinishRollback(record.layout));
     }
   }
   first_seen_times_ = std::move(first_seen_times);
@@ -201,6 +209,20 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
   }
   loop.CountEvent("controller.unknown_volume_kept");
   next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;
+}
+
+Task<> GarbageCollector::FinishRollback(VolumeLayout layout) {
+  EventLoop& loop = cluster_.stores.GetLoop();
+  const Status finished = co_await ResumeRollback(cluster_, layout);
+  if (finished) {
+    loop.CountEvent("controller.rollback_resumed");
+    spdlog::info("volume {}: finished its interrupted rollback", layout.name);
+  } else if (finished.error().code != ErrorCode::kConflict) {
+    spdlog::warn("volume {}: cannot finish its rollback: {}", layout.name,
+                 finished.error().message);
+  }
+  co_await Sleep(loop, kRollbackTakeoverDelay);
+  rollback_volume_ids_.erase(layout.volume_id);
 }
 
 Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {

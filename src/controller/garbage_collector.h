@@ -62,16 +62,19 @@ class GarbageCollector {
   Task<> IncrementGeneration(VolumeRecord record);
   Task<> DeleteIfTombstoned(uint64_t volume_id, UnknownVolume volume);
   Task<> CleanUpRecord(VolumeRecord record);
+  Task<> FinishRollback(VolumeLayout layout);
 
   ClusterAccess cluster_;
   CatalogCache& cache_;
   const Duration abandonment_timeout_;
-  // When each record in state kCreating or kDeleting was first seen, by its revision.
+  // When each record of an unfinished operation was first seen, by its revision.
   std::map<Revision, TimePoint> first_seen_times_;
   // When a volume id without a record or a tombstone is next looked up.
   std::map<uint64_t, TimePoint> next_lookup_times_;
   TombstoneTrimmer tombstone_trimmer_;
   TaskGroup pass_;
+  std::set<uint64_t> rollback_volume_ids_;  // Those of `rollbacks_`, which may outlast many passes.
+  TaskGroup rollbacks_;
 };
 
 }  // namespace walbd

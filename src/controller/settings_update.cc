@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/clone_admin.h"
 #include "controller/current_record.h"
 #include "controller/grant_settlement.h"
 
@@ -22,7 +23,8 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     VolumeRecord record = inspection->status.record;
     SettleGrants(inspection->status, record.layout.settings);
     const size_t grant_count = record.layout.settings.granted_gateways.size();
-    const Status edited = edit(inspection->status, record);
+    Status edited = edit(inspection->status, record);
+    if (edited) edited = co_await CheckSnapshotRemoval(cluster, inspection->status.record, record);
     if (!edited) co_return std::unexpected(edited.error());
     if (record.layout.settings.granted_gateways.size() > std::max(grant_count, kMaxGrantCount)) {
       co_return MakeError(ErrorCode::kNoSpace,

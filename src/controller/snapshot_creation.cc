@@ -165,6 +165,13 @@ Task<Status> SnapshotCreation::CheckMembers() {
 Status SnapshotCreation::AddSnapshot() {
   if (record_.layout.settings.is_importing)
     return MakeError(ErrorCode::kConflict, "volume {} is being imported", volume_name_);
+  if (record_.layout.settings.rollback)
+    return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", volume_name_);
+  if (record_.layout.settings.clone.is_flattening) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {0} is being flattened; `walbd volume flatten {0}` finishes that",
+                     volume_name_);
+  }
   SnapshotSettings& settings = record_.layout.settings.snapshots;
   const SnapshotRecord* existing = settings.FindByName(spec_.name);
   if (existing != nullptr && !existing->IsCreating()) {

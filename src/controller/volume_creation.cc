@@ -11,6 +11,7 @@
 #include <set>
 
 #include "controller/assessment.h"
+#include "controller/clone_admin.h"
 #include "controller/device_class.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
@@ -175,10 +176,16 @@ Task<Status> CheckNotDraining(KeyValueStore& metadata, const Topology& topology,
 
 // Returns the active record's layout. Sets `may_retry` if the attempt has left nothing behind.
 Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, const Topology& topology,
-                                           Placer& placer, VolumeRecord proposal, bool& may_retry) {
+                                           Placer& placer, ParentConfirmer& confirmer,
+                                           VolumeRecord proposal, bool& may_retry) {
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, std::move(proposal));
   may_retry = !record && record.error().code == ErrorCode::kConflict;
   if (!record) co_return std::unexpected(record.error());
+  const Status has_parent = co_await confirmer.ConfirmParent(record->layout, record->revision);
+  if (!has_parent) {
+    std::ignore = co_await AbortCreation(cluster, *record);
+    co_return std::unexpected(has_parent.error());
+  }
   const std::vector<Member>& members = record->layout.members;
   const Status is_placed = co_await CheckNotDraining(cluster.metadata, topology, placer, members);
   if (!is_placed) {
@@ -204,7 +211,8 @@ Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, const Topology
 }
 
 Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topology& topology,
-                                              Placer& placer, const VolumeSpec& spec) {
+                                              Placer& placer, ParentConfirmer& confirmer,
+                                              const VolumeSpec& spec) {
   if (Status valid = spec.Validate(); !valid) co_return std::unexpected(valid.error());
   EventLoop& loop = cluster.stores.GetLoop();
   Result<VolumeLayout> layout;
@@ -218,7 +226,8 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topol
     if (!members) co_return std::unexpected(members.error());
     VolumeRecord proposal;
     proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members, spec.settings};
-    layout = co_await AttemptCreation(cluster, topology, placer, std::move(proposal), may_retry);
+    layout = co_await AttemptCreation(cluster, topology, placer, confirmer, std::move(proposal),
+                                      may_retry);
     if (!layout) placer.ReleaseReplicas(*members, spec.size_bytes);
   }
   co_return layout;
@@ -287,9 +296,11 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   }
   BatchingStore batching_store(cluster.metadata);
   const ClusterAccess batching_cluster{batching_store, cluster.stores, cluster.layout_key};
+  ParentConfirmer confirmer(cluster);
   const IndexedTask create_volume = [&](size_t index) {
-    return AssignResult(CreatePlacedVolume(batching_cluster, *topology, placer, specs[index]),
-                        results[index]);
+    return AssignResult(
+        CreatePlacedVolume(batching_cluster, *topology, placer, confirmer, specs[index]),
+        results[index]);
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentCreations,
                            create_volume);

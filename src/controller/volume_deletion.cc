@@ -12,6 +12,7 @@
 
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
+#include "controller/clone_admin.h"
 #include "controller/member_requests.h"
 #include "controller/record_check.h"
 #include "controller/tombstone_copies.h"
@@ -237,6 +238,12 @@ Task<Result<bool>> AttemptDeletion(ClusterAccess cluster, std::string name,
     const Status aborted = co_await AbortCreation(cluster, record);
     if (!aborted) co_return std::unexpected(aborted.error());
     co_return true;
+  }
+  if (record.state != VolumeState::kDeleting) {
+    const std::string action = "delete volume " + name;
+    const Status is_unused = co_await CheckHasNoClones(
+        cluster, record.layout.settings.clone.cloned_snapshot_ids, action);
+    if (!is_unused) co_return std::unexpected(is_unused.error());
   }
   // The state kRecovering already stops attachments, and must outlast a canceled deletion.
   if (record.state == VolumeState::kActive) {

@@ -249,6 +249,7 @@ void Export::CreateWriter() {
   options.layout = layout_;
   options.snapshot_id = clients_.snapshot_id;
   options.retention_account = &memory_;
+  options.ancestor_access.find_layout = callbacks_.find_layout;
   if (clients_.vm) {
     options.holder = guest_->GetRequest();
     is_awaiting_token_ = options.holder->origin == GuestOrigin::kIncoming;

@@ -64,6 +64,7 @@ class Export : private ExportConnection::Owner {
     Callback<> on_finished;
     // See WriterOptions::on_layout_refresh_needed.
     std::move_only_function<void()> on_layout_refresh_needed;
+    LayoutLookup find_layout;  // See AncestorAccess.
   };
 
   // How long a refused attach is retried: the previous owner's release may still be in transit.

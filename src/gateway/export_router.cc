@@ -457,6 +457,12 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
   });
   table_request.on_layout_refresh_needed =
       BindToRouter(worker, [this, &worker, key] { tasks_.Spawn(RefreshLayout(worker, key)); });
+  table_request.find_layout = [this, &worker, token = std::weak_ptr(lifetime_token_)](
+                                  const std::string& name, Callback<Result<VolumeLayout>> done) {
+    worker.PostToRouter([this, &worker, token, name, done = std::move(done)]() mutable {
+      if (!token.expired()) tasks_.Spawn(FindAncestorLayout(worker, name, std::move(done)));
+    });
+  };
   worker.Post([table_request = std::move(table_request), function = std::move(function)](
                   ExportTable& table) mutable { function(table.Open(std::move(table_request))); });
 }
@@ -486,6 +492,14 @@ Task<> ExportRouter::RefreshLayout(ExportWorker& worker, RouteKey key) {
     });
   }
   refreshing_keys_.erase(session);
+}
+
+Task<> ExportRouter::FindAncestorLayout(ExportWorker& worker, std::string name,
+                                        Callback<Result<VolumeLayout>> done) {
+  Result<VolumeLayout> layout = co_await catalog_.GetLayout(std::move(name));
+  worker.Post([layout = std::move(layout), done = std::move(done)](ExportTable&) mutable {
+    done(std::move(layout));
+  });
 }
 
 std::move_only_function<void()> ExportRouter::BindToRouter(ExportWorker& worker,

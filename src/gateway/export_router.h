@@ -118,6 +118,9 @@ class ExportRouter final : public ExportProvider {
   // Runs `function` on the worker's thread, with an export that is created if there is none.
   void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);
   void OnExportRemoved(const RouteKey& key, uint64_t request_id);
+  // Runs `done` on the worker's thread.
+  Task<> FindAncestorLayout(ExportWorker& worker, std::string name,
+                            Callback<Result<VolumeLayout>> done);
   Task<> RefreshLayout(ExportWorker& worker, RouteKey key);
   // Returns a function for `worker`'s thread that runs `function` on the router's, unless the
   // router has been destroyed.

@@ -17,7 +17,8 @@ Export& ExportTable::Open(OpenRequest request) {
   } else {
     Export::Callbacks callbacks{
         .on_finished = [this, key] { RemoveExport(key); },
-        .on_layout_refresh_needed = [this, key] { entries_.at(key).on_layout_refresh_needed(); }};
+        .on_layout_refresh_needed = [this, key] { entries_.at(key).on_layout_refresh_needed(); },
+        .find_layout = std::move(request.find_layout)};
     entry.volume_export = std::make_unique<Export>(
         loop_, create_writer_, memory_budget_, std::move(request.rate_limits),
         std::move(request.layout), key.clients, std::move(callbacks));

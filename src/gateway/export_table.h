@@ -26,6 +26,7 @@ class ExportTable {
     SessionClients clients;
     std::shared_ptr<RateLimitCache> rate_limits;  // Not null.
     std::shared_ptr<GuestRecord> guest;           // Of a VM. Null keeps the earlier one.
+    LayoutLookup find_layout;
     // These two replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_refresh_needed;

@@ -29,6 +29,7 @@
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
 #include "protocol/format_version.h"
+#include "writer/ancestor_cache.h"
 
 namespace walbd {
 namespace {
@@ -99,7 +100,9 @@ uint64_t ReadTicksSinceBoot() {
 
 class ThreadedGateway final : public Gateway {
  public:
-  explicit ThreadedGateway(uint64_t memory_limit_bytes) : memory_budget_(memory_limit_bytes) {}
+  explicit ThreadedGateway(const GatewayOptions& options)
+      : memory_budget_(options.memory_limit_bytes),
+        ancestor_cache_(options.clone_cache_size_bytes) {}
 
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options,
                           std::optional<SavedGateway> saved_gateway) {
@@ -336,7 +339,8 @@ class ThreadedGateway final : public Gateway {
                                     .processes = *processes_,
                                     .memory_budget = memory_budget_,
                                     .connection_per_volume = options.connection_per_volume,
-                                    .witness_storage = witness_file_.get()});
+                                    .witness_storage = witness_file_.get(),
+                                    .ancestor_cache = &ancestor_cache_});
       if (!worker) return std::unexpected(std::move(worker.error()));
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
@@ -351,6 +355,7 @@ class ThreadedGateway final : public Gateway {
   std::unique_ptr<Listener> relay_listener_;
   std::unique_ptr<ProcessMonitor> processes_;
   MemoryBudget memory_budget_;
+  AncestorCache ancestor_cache_;
   std::unique_ptr<WitnessFile> witness_file_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopScheduler> scheduler_;
@@ -392,7 +397,7 @@ Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(UringLoop& loop,
                                                       std::optional<SavedGateway> saved_gateway) {
   Status status = ValidateGatewayOptions(options);
   if (!status) co_return std::unexpected(std::move(status.error()));
-  auto gateway = std::make_unique<ThreadedGateway>(options.memory_limit_bytes);
+  auto gateway = std::make_unique<ThreadedGateway>(options);
   status = co_await gateway->Initialize(loop, key_value_store, std::move(options),
                                         std::move(saved_gateway));
   if (!status) co_return std::unexpected(std::move(status.error()));

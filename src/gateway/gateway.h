@@ -32,6 +32,7 @@ struct GatewayOptions {
   std::string credentials_digest;
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
   uint64_t memory_limit_bytes = MemoryBudget::kDefaultLimitBytes;
+  uint64_t clone_cache_size_bytes = 256 * kMiB;  // See AncestorCache.
   // No two volumes share a connection to a store, as if each were on its own host.
   bool connection_per_volume = false;
 };

@@ -26,6 +26,7 @@ LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
       table_(*loop_, options.memory_budget, [this, options](WriterOptions writer_options) {
         writer_options.owner_name = options.owner_name;
         writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
+        writer_options.ancestor_access.cache = options.ancestor_cache;
         const uint64_t key = options.connection_per_volume ? writer_options.layout.volume_id : 0;
         return Writer::Create(GetStoreClient(key), std::move(writer_options));
       }) {}

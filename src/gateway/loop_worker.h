@@ -24,6 +24,7 @@ class LoopWorker final : public ExportWorker {
     MemoryBudget& memory_budget;                // Outlives the worker.
     bool connection_per_volume = false;         // See GatewayOptions.
     WitnessStorage* witness_storage = nullptr;  // Optional. Outlives the worker.
+    AncestorCache* ancestor_cache = nullptr;    // Optional. Outlives the worker.
   };
 
   // `router_loop` outlives the worker.

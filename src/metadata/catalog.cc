@@ -193,11 +193,19 @@ Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
     co_return MakeError(ErrorCode::kConflict,
                         "volume {} is being imported, or its import was interrupted", name);
   }
+  if (record->layout.settings.rollback)
+    co_return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", name);
   if (record->state == VolumeState::kActive) co_return std::move(record->layout);
   const ErrorCode code =
       record->state == VolumeState::kCreating ? ErrorCode::kNotFound : ErrorCode::kConflict;
   co_return MakeError(code, "volume {} is in state \"{}\"", name,
                       GetVolumeStateName(record->state));
+}
+
+Task<Result<VolumeLayout>> Catalog::GetLayout(std::string name) {
+  Result<VolumeRecord> record = co_await GetVolume(std::move(name));
+  if (!record) co_return std::unexpected(record.error());
+  co_return std::move(record->layout);
 }
 
 Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {

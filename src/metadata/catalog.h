@@ -64,6 +64,7 @@ class Catalog {
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
   // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
   Task<Result<VolumeRecord>> GetVolume(std::string name);
+  Task<Result<VolumeLayout>> GetLayout(std::string name);
   // Lists are in ascending order of name. Volumes are listed in every state, and at one revision,
   // so that one which is being renamed appears exactly once.
   Task<Result<std::vector<VolumeRecord>>> ListVolumes();

@@ -137,7 +137,8 @@ Json FormatSettings(const VolumeSettings& settings) {
     json["snapshots"] = FormatSnapshotSettings(settings.snapshots);
   if (settings.clone != CloneSettings()) json["clone"] = FormatCloneSettings(settings.clone);
   if (const std::optional<Rollback>& rollback = settings.rollback)
-    json["rollback"] = Json::array({FormatId(rollback->id), FormatId(rollback->snapshot_id)});
+    json["rollback"] = Json::array(
+        {FormatId(rollback->id), FormatId(rollback->snapshot_id), rollback->generation});
   if (!settings.device_class.empty()) json["class"] = settings.device_class;
   for (const Label& label : settings.labels) json["labels"][label.key] = label.value;
   return json;
@@ -166,7 +167,8 @@ VolumeSettings ParseSettings(JsonView json) {
     settings.snapshots = ParseSnapshotSettings(*snapshots);
   if (const auto clone = FindField(json, "clone")) settings.clone = ParseCloneSettings(*clone);
   if (const auto rollback = FindField(json, "rollback"))
-    settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1))};
+    settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1)),
+                                 ParseUnsigned(rollback->at(2))};
   if (const auto name = FindField(json, "class")) settings.device_class = ParseString(*name);
   if (const auto labels = FindField(json, "labels")) {
     const simdjson::dom::object object = labels->get_object();

@@ -36,7 +36,7 @@ consteval RoleSet GetSenderRoles() {
     return kStoreClientRoles;
   } else if constexpr (AnyOf<T, AttachRequest, FollowRequest, AppendRequest, CatchUpRequest,
                              MarkRequest, ReadRequest, DetachRequest, VolumeActivity, WriterLayout,
-                             GetLayoutRequest>) {
+                             GetLayoutRequest, GetAncestorTicketRequest>) {
     return {Role::kAdmin, Role::kController, Role::kGateway};
   } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest,
                              ListSnapshotsRequest, ListSnapshotChangesRequest>) {
@@ -52,7 +52,7 @@ consteval RoleSet GetSenderRoles() {
         AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
               AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
               HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply, StoreActivity,
-              ProgressReceipt, GetWitnessReply, ListSnapshotsReply, ShardRedirect>,
+              ProgressReceipt, GetWitnessReply, ListSnapshotsReply, ShardRedirect, AncestorTicket>,
         "list the message with the roles that may send it, or here if only stores do");
     return {};
   }

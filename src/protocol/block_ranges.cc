@@ -64,6 +64,19 @@ std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, uint64_t 
   return clipped;
 }
 
+std::vector<BlockRange> ListHoles(std::span<const BlockRange> ranges, const BlockData& data) {
+  std::vector<BlockRange> holes;
+  uint32_t index = 0;
+  for (const BlockRange& range : ranges) {
+    for (uint64_t block = range.first; block < range.GetEnd(); ++block, ++index) {
+      if (data.checksums[index] == kHoleChecksum &&
+          !std::ranges::binary_search(data.damaged_indexes, index))
+        AppendBlock(holes, block);
+    }
+  }
+  return holes;
+}
+
 BlockList UniteBlockLists(const BlockList& first, const BlockList& second) {
   std::vector<BlockRange> sorted;
   std::ranges::merge(first.ranges, second.ranges, std::back_inserter(sorted), {},

@@ -22,6 +22,9 @@ std::vector<std::vector<BlockRange>> SplitRanges(std::span<const BlockRange> ran
 // Returns the blocks of `ranges` that are below `end_block`.
 std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, uint64_t end_block);
 
+// `data` describes the blocks of `ranges`. Returns those that are holes and not damaged.
+std::vector<BlockRange> ListHoles(std::span<const BlockRange> ranges, const BlockData& data);
+
 // The next two take pages that start at the same block, and return a page that ends with the
 // shorter one.
 BlockList UniteBlockLists(const BlockList& first, const BlockList& second);

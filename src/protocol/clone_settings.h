@@ -56,9 +56,12 @@ struct CloneSettings {
 struct Rollback {
   uint64_t id = 0;  // Random, and not 0.
   uint64_t snapshot_id = 0;
+  uint64_t generation = 0;  // Of the layout that began it. A repeated command keeps only `id`.
 
   bool operator==(const Rollback&) const = default;
-  static void VisitFields(auto& self, auto& visit) { visit(self.id, self.snapshot_id); }
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.id, self.snapshot_id, self.generation);
+  }
 };
 
 }  // namespace walbd

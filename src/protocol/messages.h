@@ -46,6 +46,7 @@ using Message = std::variant<
     PrepareDeletionRequest, MergeCertificatesRequest, GetWitnessRequest, GetWitnessReply,
     SaveTombstoneRequest, ReadDoubtfulBlockRequest, ReadDoubtfulBlockReply,
     AcceptDoubtfulBlockRequest, ShardRedirect, WriterLayout, ListSnapshotsRequest,
-    ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest, ListSnapshotBlocksRequest>;
+    ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest, ListSnapshotBlocksRequest,
+    GetAncestorTicketRequest, AncestorTicket>;
 
 }  // namespace walbd

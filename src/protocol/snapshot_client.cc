@@ -114,14 +114,16 @@ Error GetCallError(const Status& status) {
 Task<Result<BlockData>> ReadSnapshotFromMembers(StoreClient& client, std::vector<Member>& members,
                                                 uint64_t snapshot_id,
                                                 std::vector<BlockRange> ranges,
-                                                ReadPriority priority, DamageReport damage_report) {
+                                                ReadPriority priority, DamageReport damage_report,
+                                                AncestorTicket ticket) {
   std::optional<BlockData> data;
   const auto merge_reply = [&data, block_count = CountBlocks(ranges)](ReadBlocksReply& reply) {
     if (!IsValidBlockData(reply.data, block_count)) return ReplyUse::kMalformed;
     data = data ? MergeIntactBlocks(*data, reply.data) : std::move(reply.data);
     return data->damaged_indexes.empty() ? ReplyUse::kComplete : ReplyUse::kPartial;
   };
-  ReadSnapshotRequest request{{.ranges = std::move(ranges), .priority = priority}, snapshot_id};
+  ReadSnapshotRequest request{
+      {.ranges = std::move(ranges), .priority = priority}, snapshot_id, ticket};
   MemberCalls<ReadSnapshotRequest> calls(client, members, std::move(request), merge_reply);
   std::optional<Duration> hedge_delay;
   if (priority == ReadPriority::kForeground) hedge_delay = kForegroundHedgeDelay;

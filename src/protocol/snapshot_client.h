@@ -21,7 +21,7 @@ enum class DamageReport : uint8_t {
 Task<Result<BlockData>> ReadSnapshotFromMembers(
     StoreClient& client, std::vector<Member>& members, uint64_t snapshot_id,
     std::vector<BlockRange> ranges, ReadPriority priority,
-    DamageReport damage_report = DamageReport::kFromAnyMember);
+    DamageReport damage_report = DamageReport::kFromAnyMember, AncestorTicket ticket = {});
 
 // Returns a valid page. It sets `request.replica_id`.
 Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,

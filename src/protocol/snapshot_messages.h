@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/admin_messages.h"
+#include "protocol/ancestor_ticket.h"
 #include "protocol/snapshot_info.h"
 
 namespace walbd {
@@ -70,9 +71,10 @@ struct ListSnapshotBlocksRequest {
   uint64_t snapshot_id = 0;
   uint64_t base_snapshot_id = 0;
   uint64_t first_block = 0;
+  AncestorTicket ticket;  // It counts only without `base_snapshot_id`.
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.snapshot_id, self.base_snapshot_id, self.first_block);
+    visit(self.replica_id, self.snapshot_id, self.base_snapshot_id, self.first_block, self.ticket);
   }
 };
 
@@ -80,10 +82,11 @@ struct ListSnapshotBlocksRequest {
 // `data` of the reply is set.
 struct ReadSnapshotRequest : ReadBlocksRequest {
   uint64_t snapshot_id = 0;
+  AncestorTicket ticket;
 
   static void VisitFields(auto& self, auto& visit) {
     ReadBlocksRequest::VisitFields(self, visit);
-    visit(self.snapshot_id);
+    visit(self.snapshot_id, self.ticket);
   }
 };
 

@@ -10,6 +10,7 @@
 #include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/access_control.h"
+#include "replica/ancestor_access.h"
 #include "replica/witness_service.h"
 
 namespace walbd {
@@ -118,8 +119,15 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
                                    FetchEntriesRequest, ListSnapshotsRequest,
                                    ListSnapshotChangesRequest, ReadSnapshotRequest,
                                    ListSnapshotBlocksRequest>) {
+          Replica* replica = FindReplica(request.replica_id);
+          if (replica == nullptr || !HasValidTicket(request, client.link->peer, replica->GetCore()))
+            replica = RequireReplica(request.replica_id, client);
+          if (replica != nullptr) replica->GetPeerService().Serve(std::move(request), client);
+        } else if constexpr (std::same_as<T, GetAncestorTicketRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
-            replica->GetPeerService().Serve(std::move(request), client);
+            const Result<AncestorTicket> ticket =
+                IssueAncestorTicket(client.link->peer, replica->GetCore(), request.snapshot_id);
+            ticket ? client.Send(*ticket) : client.SendError(ticket.error());
           }
         } else if constexpr (AnyOf<T, ReadDoubtfulBlockRequest, AcceptDoubtfulBlockRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {

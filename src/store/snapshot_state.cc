@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/checksum.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -96,7 +97,8 @@ bool SnapshotState::IsMergeValid() const {
 }
 
 // It relies only on the entries of the last delta, which stays in effect for `entry` after a crash.
-uint64_t SnapshotState::ComputeCharge(const LogEntry& entry, const ExtentMap& extents) const {
+uint64_t SnapshotState::ComputeCharge(const LogEntry& entry, const ExtentMap& extents,
+                                      const ChecksumTable& checksums) const {
   const bool has_new_marker = !marker_seqs.empty() && marker_seqs.back() > preserved_seq;
   if (entry.blocks.count == 0 || (deltas.empty() && !has_new_marker)) return 0;
   const SnapshotIndex* index = has_new_marker ? nullptr : deltas.rbegin()->second->index.get();
@@ -111,8 +113,21 @@ uint64_t SnapshotState::ComputeCharge(const LogEntry& entry, const ExtentMap& ex
     charge = count_unpreserved(entry.blocks.first, entry.blocks.count);
   } else {
     VisitExtents(entry.blocks, [&](uint32_t logical_index, uint16_t first, uint16_t count) {
-      if (extents.Find(logical_index) != nullptr)
-        charge += count_unpreserved(uint64_t{logical_index} * kExtentBlocks + first, count);
+      const MappedExtent* mapped = extents.Find(logical_index);
+      if (mapped == nullptr) return;
+      const uint64_t base_block = uint64_t{logical_index} * kExtentBlocks;
+      // A discarded hole is not preserved. An unflushed write may have filled one before the
+      // marker.
+      const ChecksumTable::Checksums* page =
+          mapped->pending_write_count == 0 ? checksums.Find(mapped->extent) : nullptr;
+      const auto is_hole = [page](uint32_t index) {
+        return page != nullptr && (*page)[index] == kHoleChecksum;
+      };
+      const uint32_t end = uint32_t{first} + count;
+      for (uint32_t start = first, stop = first; start < end; start = ++stop) {
+        while (stop < end && !is_hole(stop)) ++stop;
+        if (start < stop) charge += count_unpreserved(base_block + start, stop - start);
+      }
     });
   }
   // A new delta starts a data extent and an index extent of its own.
@@ -122,7 +137,7 @@ uint64_t SnapshotState::ComputeCharge(const LogEntry& entry, const ExtentMap& ex
 }
 
 bool SnapshotState::TryAdmit(const LogEntry& entry, const ExtentMap& extents, BlockRegion& region) {
-  const uint64_t charge = ComputeCharge(entry, extents);
+  const uint64_t charge = ComputeCharge(entry, extents, region.GetChecksums());
   if (charge > 0 && entry.kind == EntryKind::kZero &&
       reserve.GetTotalCharge() >= kMaxChargeBeforeDiscard) {
     return false;
@@ -135,7 +150,8 @@ void SnapshotState::AddEntry(const LogEntry& entry, const ExtentMap& extents, Bl
   reserve.RemoveChargesAfter(seq - 1);
   while (!marker_seqs.empty() && marker_seqs.back() >= seq) marker_seqs.pop_back();
   if (entry.kind == EntryKind::kSnapshot) marker_seqs.push_back(seq);
-  if (seq > preserved_seq) reserve.AddCharge(region, seq, ComputeCharge(entry, extents));
+  if (seq > preserved_seq)
+    reserve.AddCharge(region, seq, ComputeCharge(entry, extents, region.GetChecksums()));
 }
 
 uint64_t SnapshotState::FindMarkerAfter(uint64_t seq) const {

@@ -77,7 +77,8 @@ struct SnapshotState {
   bool IsMergeValid() const;
 
   // The most blocks that `entry`, the next one of the log, may make the flusher preserve.
-  uint64_t ComputeCharge(const LogEntry& entry, const ExtentMap& extents) const;
+  uint64_t ComputeCharge(const LogEntry& entry, const ExtentMap& extents,
+                         const ChecksumTable& checksums) const;
   // Reserves the space that `entry` may need, or returns false.
   bool TryAdmit(const LogEntry& entry, const ExtentMap& extents, BlockRegion& region);
   // `entry` is the next one of the log, which may have been truncated since the last call.

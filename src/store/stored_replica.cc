@@ -101,6 +101,7 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
   } else if (record_.snapshots &&
              !record_.snapshots->TryAdmit(entry, record_.extents, core_.region)) {
     core_.loop.CountEvent("store.no_snapshot_space");
+    if (entry.kind == EntryKind::kZero) LoadDiscardedPages(entry.blocks);
   } else if (entry.kind == EntryKind::kWrite &&
              !core_.region.CanMapExtents(record_.extents, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
@@ -110,6 +111,23 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
   }
   core_.BlockReplica(record_);
   return false;
+}
+
+// A list loads the pages from its first extent on.
+void StoredReplica::LoadDiscardedPages(BlockRange blocks) {
+  const auto is_loaded = [this](uint32_t logical_index) {
+    const MappedExtent* mapped = record_.extents.Find(logical_index);
+    return mapped == nullptr || core_.region.GetChecksums().Find(mapped->extent) != nullptr;
+  };
+  VisitExtents(blocks, [&](uint32_t logical_index, uint16_t first, uint16_t /*count*/) {
+    if (is_loading_pages_ || is_loaded(logical_index)) return;
+    is_loading_pages_ = true;
+    lister_.ListAllocatedBlocks(uint64_t{logical_index} * kExtentBlocks + first, blocks.GetEnd(),
+                                [this, is_loaded, logical_index](const BlockList& /*blocks*/) {
+                                  is_loading_pages_ = false;
+                                  if (is_loaded(logical_index)) core_.WakeBlockedReplicas();
+                                });
+  });
 }
 
 void StoredReplica::Append(const LogEntry& entry) {

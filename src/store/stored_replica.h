@@ -105,10 +105,13 @@ class StoredReplica final : public ReplicaLog {
   // Drops the observer and the requests, and every callback that has not run.
   void Invalidate();
   bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
+  // A discard needs no snapshot space for its holes, once their checksum pages are in memory.
+  void LoadDiscardedPages(BlockRange blocks);
 
   StoreCore& core_;
   Flusher& flusher_;
   ReplicaRecord& record_;
+  bool is_loading_pages_ = false;
   ReplicaReader reader_;
   BlockLister lister_;
   PageVerifier verifier_{core_, record_};

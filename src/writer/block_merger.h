@@ -24,10 +24,13 @@ class BlockMerger {
   // The ascending indexes of the blocks that were damaged in every reply.
   const std::vector<uint32_t>& GetMissingIndexes() const { return missing_indexes_; }
   const Buffer& GetOutput() const { return output_; }
+  // Appends the blocks that are holes to `holes`. The read starts at `first_block`.
+  void AppendHoles(uint64_t first_block, std::vector<BlockRange>& holes) const;
 
  private:
   Buffer output_;
   std::vector<uint32_t> missing_indexes_;
+  std::vector<bool> has_data_;
 };
 
 }  // namespace walbd

@@ -22,11 +22,12 @@ void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {
   GetRequest(last_seq_).entry.position = {.epoch = epoch, .seq = last_seq_};
 }
 
-void LogWindow::NumberMarker(LogEntry marker, Callback<Status> done, uint64_t epoch,
-                             TimePoint now) {
-  const uint64_t cost = marker.GetCost();
-  Slot slot{.done = std::move(done), .cost_before = GetCostBefore(last_seq_ + 1)};
-  slot.request.entry = std::move(marker);
+void LogWindow::NumberInternalEntry(LogEntry entry, Callback<Status> done, uint64_t epoch,
+                                    TimePoint now) {
+  const uint64_t cost = entry.GetCost();
+  Slot slot{
+      .done = std::move(done), .cost_before = GetCostBefore(last_seq_ + 1), .is_internal = true};
+  slot.request.entry = std::move(entry);
   auto position =
       slots_.insert(slots_.end() - static_cast<ptrdiff_t>(CountUnnumbered()), std::move(slot));
   while (++position != slots_.end()) position->cost_before += cost;
@@ -143,7 +144,17 @@ bool LogWindow::HasPendingWrites() const {
 
 bool LogWindow::HasNumberedPendingWrites() const {
   return std::ranges::any_of(ListPendingSlots(*this),
-                             [](const Slot* slot) { return slot->request.entry.HasBlocks(); });
+                             [](const Slot* slot) { return !slot->is_internal; });
+}
+
+bool LogWindow::HasPendingCopies() const {
+  return std::ranges::any_of(ListPendingSlots(*this), [](const Slot* slot) {
+    return slot->is_internal && slot->request.entry.HasBlocks();
+  });
+}
+
+void LogWindow::RecordWrites(WriteWatch& watch) const {
+  for (const Slot& slot : slots_) watch.RecordWrite(slot.request.entry.blocks);
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "protocol/writer_messages.h"
+#include "writer/write_watch.h"
 
 namespace walbd {
 
@@ -52,9 +53,9 @@ class LogWindow {
   // a whole block for a client's write of a part of it.
   void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
   void NumberNext(uint64_t epoch, TimePoint now);
-  // Numbers a snapshot's marker ahead of the unnumbered writes. It is sent again like a write, but
-  // is none for HasPendingWrites.
-  void NumberMarker(LogEntry marker, Callback<Status> done, uint64_t epoch, TimePoint now);
+  // Numbers an entry that changes no content, ahead of the unnumbered writes: a snapshot's marker,
+  // or a copy of inherited blocks. It is sent again like a write, but is none for HasPendingWrites.
+  void NumberInternalEntry(LogEntry entry, Callback<Status> done, uint64_t epoch, TimePoint now);
   // Runs the callbacks of the entries up to `seq`.
   void CompleteThrough(uint64_t seq, TimePoint now);
   // Drops the completed entries up to `seq`.
@@ -78,6 +79,8 @@ class LogWindow {
   // Whether a write or zero entry is not completed, numbered or not.
   bool HasPendingWrites() const;
   bool HasNumberedPendingWrites() const;
+  bool HasPendingCopies() const;
+  void RecordWrites(WriteWatch& watch) const;
 
  private:
   struct Slot {
@@ -86,6 +89,7 @@ class LogWindow {
     uint64_t cost_before = 0;  // Of all entries that were pushed earlier.
     TimePoint time;            // When it was numbered, and later when it completed.
     bool is_patch = false;
+    bool is_internal = false;
   };
 
   struct Epoch {

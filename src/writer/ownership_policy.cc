@@ -143,6 +143,7 @@ class Decider {
   }
 
   Admission AdmitHolder(const HolderRequest& request) {
+    if (Admission allowed = CheckRollback(); !allowed) return allowed;
     if (FindOwn() != nullptr) return Resume(request);
     if (!request.vm) {
       return Refuse(RefusalReason::kUnknownName,
@@ -280,8 +281,15 @@ class Decider {
     decision_.keeps_epoch = decision_.may_write = true;
   }
 
-  // Whether a handover or a detach keeps a client of `gateway_name` that is no holder out.
+  Admission CheckRollback() const {
+    if (!settings_.rollback || settings_.rollback->id == session_.rollback_id) return {};
+    return Refuse(RefusalReason::kInUse, "volume {} is being rolled back", name_);
+  }
+
+  // Whether a rollback, a handover or a detach keeps a client of `gateway_name` out that is no
+  // holder.
   Admission CheckGateway(const std::string& gateway_name, bool is_migration = false) const {
+    if (Admission allowed = CheckRollback(); !allowed) return allowed;
     if (!is_migration && record_.HasCompletedHandover(settings_) &&
         !settings_.IsHandoverDestination(gateway_name)) {
       return Refuse(

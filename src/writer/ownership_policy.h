@@ -39,6 +39,7 @@ struct OwnershipSession {
   std::optional<OwnershipCommand> command;
   // Of the handover under which a plain client takes the volume by force, or 0.
   uint64_t handover_generation = 0;
+  uint64_t rollback_id = 0;   // See WriterOptions.
   bool has_attached = false;  // The session has committed an epoch, and no other client has since.
   std::optional<VolumeVersion>
       own_version;  // The session has committed it, and may write under it.

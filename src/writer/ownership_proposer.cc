@@ -22,6 +22,7 @@ OwnershipProposer::OwnershipProposer(EventLoop& loop, const VolumeLayout& layout
                .is_maintenance = options.mode == AttachMode::kMaintenance,
                .holder = options.holder,
                .command = options.command,
+               .rollback_id = options.rollback_id,
                .new_version = options.new_version},
       generates_versions_(options.command || (options.expects_writes && !IsVm())) {
   const std::optional<Handover>& handover = layout.settings.handover;

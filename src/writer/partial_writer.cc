@@ -12,12 +12,6 @@ namespace {
 // Enough for a few logs that rewrite their tail block.
 constexpr size_t kMaxCachedBlocks = 8;
 
-// A zero entry needs no extent, so an unaligned discard does not allocate space for a hole.
-LogEntry MakeBlockEntry(uint64_t block, Buffer content) {
-  if (!IsAllZero(content.span())) return MakeWriteEntry(block, std::move(content));
-  return {.kind = EntryKind::kZero, .blocks = {.first = block, .count = 1}};
-}
-
 }  // namespace
 
 LogEntry MakeWriteEntry(uint64_t first_block, Buffer payload) {
@@ -29,6 +23,14 @@ LogEntry MakeWriteEntry(uint64_t first_block, Buffer payload) {
   }
   entry.payload = std::move(payload);
   return entry;
+}
+
+// A zero entry needs no extent, so an unaligned discard does not allocate space for a hole. In a
+// clone, a hole would show the parent's block.
+LogEntry PartialWriter::MakeBlockEntry(uint64_t block, Buffer content) const {
+  if (!IsAllZero(content.span()) || replicator_.GetLayout().settings.clone.HasParent())
+    return MakeWriteEntry(block, std::move(content));
+  return {.kind = EntryKind::kZero, .blocks = {.first = block, .count = 1}};
 }
 
 std::vector<PartialWriter::Patch> PartialWriter::Block::TakePatches() {
@@ -47,10 +49,10 @@ void PartialWriter::Write(uint64_t offset, Buffer data, Callback<Status> done) {
     ApplyPatches(block, content, std::exchange(state.patches, {}));
   } else if (is_new) {
     state.read_id = next_read_id_++;
-    replicator_.GetReads().ReadData({.first = block, .count = 1},
-                                    [this, block, read_id = state.read_id](auto content) {
-                                      OnRead(block, read_id, std::move(content));
-                                    });
+    read_blocks_({.first = block, .count = 1},
+                 [this, block, read_id = state.read_id](auto content) {
+                   OnRead(block, read_id, std::move(content));
+                 });
   }
 }
 

@@ -21,7 +21,10 @@ LogEntry MakeWriteEntry(uint64_t first_block, Buffer payload);
 // while the read is in flight supersedes the patches that wait for it.
 class PartialWriter {
  public:
-  explicit PartialWriter(Replicator& replicator) : replicator_(replicator) {}
+  using BlockReader = std::move_only_function<void(BlockRange, Callback<Result<BufferList>>)>;
+
+  PartialWriter(Replicator& replicator, BlockReader read_blocks)
+      : replicator_(replicator), read_blocks_(std::move(read_blocks)) {}
 
   // Writes `data` at byte `offset` of the volume, within one block.
   void Write(uint64_t offset, Buffer data, Callback<Status> done);
@@ -60,11 +63,13 @@ class PartialWriter {
   };
 
   static Callback<Status> JoinCallbacks(std::vector<Patch> patches);
+  LogEntry MakeBlockEntry(uint64_t block, Buffer content) const;
   void ForgetBlocks(const LogEntry& entry);
   void OnRead(uint64_t block, uint64_t read_id, Result<BufferList> content);
   void ApplyPatches(uint64_t block, const Buffer& content, std::vector<Patch> patches);
 
   Replicator& replicator_;
+  BlockReader read_blocks_;
   absl::btree_map<uint64_t, Block> blocks_;
   std::deque<uint64_t> cached_blocks_;  // Oldest first.
   uint64_t next_read_id_ = 1;

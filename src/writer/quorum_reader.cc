@@ -89,7 +89,7 @@ Task<> ReadFromSource(StoreClient& client, const Member& source, ChunkRead& read
 
 // Asks the next source when one fails, or after kHedgeDelay.
 Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRange blocks,
-                       Buffer output) {
+                       Buffer output, std::vector<BlockRange>& holes) {
   ChunkRead read{.request = {.min_commit_seq = sample.barrier_seq.value_or(0),
                              .ranges = {blocks},
                              .is_for_client = true},
@@ -105,7 +105,10 @@ Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRan
     if (read.pending_count > 0) co_await read.changed.Wait(kHedgeDelay);
     for (const BlockData& data : std::exchange(read.replies, {})) {
       merger.AddReply(data);
-      if (merger.GetMissingIndexes().empty()) co_return Status();
+      if (merger.GetMissingIndexes().empty()) {
+        merger.AppendHoles(blocks.first, holes);
+        co_return Status();
+      }
       if (++reply_count == sample.sources.size()) {
         co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
                             blocks.first + merger.GetMissingIndexes().front());
@@ -182,7 +185,7 @@ Task<bool> IsResizeUndone(StoreClient& client, VolumeLayout layout) {
 }
 
 Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,
-                                      uint64_t size) {
+                                      uint64_t size, std::vector<BlockRange>& holes) {
   WALBD_CHECK(sample.barrier_seq.has_value());
   const uint64_t first_block = offset / kBlockSize;
   const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
@@ -191,7 +194,7 @@ Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, 
     const BlockRange blocks{first_block + index,
                             std::min<uint32_t>(kMaxReadBlocks, block_count - index)};
     const Buffer output = data.Slice(index * kBlockSize, blocks.count * kBlockSize);
-    Status status = co_await ReadChunk(client, sample, blocks, output);
+    Status status = co_await ReadChunk(client, sample, blocks, output, holes);
     if (!status) co_return std::unexpected(std::move(status.error()));
   }
   co_return data.Slice(offset % kBlockSize, size);

@@ -38,7 +38,8 @@ Task<bool> IsResizeUndone(StoreClient& client, VolumeLayout layout);
 
 // `sample` has a barrier, and was requested after the read arrived. Fails with kCorruption if a
 // block is damaged on every source. After kUnavailable, the caller tries again with a new sample.
+// The blocks that are holes are appended to `holes`.
 Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,
-                                      uint64_t size);
+                                      uint64_t size, std::vector<BlockRange>& holes);
 
 }  // namespace walbd

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "protocol/block_ranges.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -62,8 +63,11 @@ ReadDispatcher::Read& ReadDispatcher::Enqueue(ReadKind kind, BlockRange blocks) 
   return read;
 }
 
-void ReadDispatcher::ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done) {
-  Enqueue(ReadKind::kData, blocks).on_data = std::move(done);
+void ReadDispatcher::ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done,
+                              std::vector<BlockRange>* holes) {
+  Read& read = Enqueue(ReadKind::kData, blocks);
+  read.on_data = std::move(done);
+  read.holes = holes;
 }
 
 void ReadDispatcher::ReadAllocation(BlockRange blocks, Callback<BlockList> done) {
@@ -198,6 +202,7 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
   Read::Attempt& attempt = read.attempt;
   if (!IsValidBlockData(data, read.blocks.count)) return;
   if (data.damaged_indexes.empty()) {
+    if (read.holes != nullptr) *read.holes = ListHoles({&read.blocks, 1}, data);
     attempt.data = ExpandHoles(data);
     return;
   }
@@ -211,6 +216,10 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
   const std::vector<uint32_t>& missing_indexes = attempt.merger->GetMissingIndexes();
   if (missing_indexes.empty()) {
     loop_.CountEvent("writer.read_merged");
+    if (read.holes != nullptr) {
+      read.holes->clear();
+      attempt.merger->AppendHoles(read.blocks.first, *read.holes);
+    }
     attempt.data = BufferList{attempt.merger->GetOutput()};
     return;
   }

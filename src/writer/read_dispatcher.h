@@ -27,8 +27,10 @@ class ReadDispatcher {
 
   // The size into which a larger read is split.
   uint32_t GetPieceBlocks() const { return bulk_window_.GetPieceBlocks(kMaxReadBlocks); }
-  // `blocks` has at most kMaxReadBlocks blocks.
-  void ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done);
+  // `blocks` has at most kMaxReadBlocks blocks. `holes`, unless it is null, gets those that are
+  // holes. It is valid until `done` runs.
+  void ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done,
+                std::vector<BlockRange>* holes = nullptr);
   void ReadAllocation(BlockRange blocks, Callback<BlockList> done);
 
   // Reads are sent only while enabled. Disabling takes back the reads in flight, to be sent again.
@@ -49,6 +51,7 @@ class ReadDispatcher {
     BlockRange blocks;
     Callback<Result<BufferList>> on_data;
     Callback<BlockList> on_allocation;
+    std::vector<BlockRange>* holes = nullptr;
 
     struct Attempt {
       uint64_t commit_seq = 0;

@@ -197,6 +197,11 @@ Error Replicator::MakeReadOnlyError() const {
 Status Replicator::CheckResend(bool follows_other_writer, bool is_adopted_count_known) {
   if (IsReadOnly(layout_) && window_.HasPendingWrites())
     return std::unexpected(MakeReadOnlyError());
+  // A client's session stops if another client has come in between. A maintenance writer does not.
+  if (options_.mode == AttachMode::kMaintenance && window_.HasPendingCopies()) {
+    return MakeError(ErrorCode::kConflict, "a client may have written volume {} during its flatten",
+                     layout_.name);
+  }
   if (!ownership_.MayWriteInProposedEpoch() && window_.HasNumberedPendingWrites()) {
     return MakeError(ErrorCode::kConflict,
                      "volume {} got another holder or version with writes in flight", layout_.name);
@@ -325,8 +330,19 @@ void Replicator::NumberMarker() {
   const auto on_committed = [this](const Status& /*status*/) {
     for (const auto& member : members_) member->ExpediteMarks();
   };
-  window_.NumberMarker(MakeSnapshotMarker(request.requested_id, marker_generation_), on_committed,
-                       attacher_.GetEpoch().epoch, loop_.GetTime());
+  window_.NumberInternalEntry(MakeSnapshotMarker(request.requested_id, marker_generation_),
+                              on_committed, attacher_.GetEpoch().epoch, loop_.GetTime());
+}
+
+void Replicator::AppendCopies(std::vector<LogEntry> entries, Callback<Status> done) {
+  if (attacher_.GetPhase() != Phase::kActive)
+    return done(MakeError(ErrorCode::kUnavailable, "the session has no epoch"));
+  for (LogEntry& entry : entries) {
+    window_.NumberInternalEntry(std::move(entry),
+                                &entry == &entries.back() ? std::exchange(done, nullptr) : nullptr,
+                                attacher_.GetEpoch().epoch, loop_.GetTime());
+  }
+  send_timer_.Defer();
 }
 
 void Replicator::TrimWindow() {

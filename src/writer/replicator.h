@@ -18,6 +18,9 @@
 
 namespace walbd {
 
+// Bounds the work that one entry or one allocation query causes in a store.
+inline constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
+
 // A volume of whole blocks: numbers entries, sends them to every member and commits them by quorum.
 //
 // Entries take effect in the order of the Append calls. Only an entry of the writer's own epoch
@@ -45,9 +48,17 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   // `entry` is a write or zero entry without a position. See LogWindow::Push. The session stops
   // if the volume is read-only before the entry is sent.
   void Append(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false) {
+    if (watch_) watch_->RecordWrite(entry.blocks);
     window_.Push(std::move(entry), std::move(done), is_patch);
     send_timer_.Defer();
   }
+  // Until EndWatch, records the entries for `blocks` that a read which starts now may miss.
+  void WatchWrites(BlockRange blocks) { window_.RecordWrites(watch_.emplace(blocks)); }
+  WriteWatch EndWatch() { return std::exchange(watch_, std::nullopt).value(); }
+  // Appends writes that give holes of a clone their inherited content, from the callback of the
+  // read that has shown those holes. They need no version, and the volume may be read-only.
+  // `entries` is not empty, and has at most kMaxReadBlocks blocks.
+  void AppendCopies(std::vector<LogEntry> entries, Callback<Status> done);
   // The size into which a larger write is split.
   uint32_t GetPieceBlocks() const { return bulk_window_.GetPieceBlocks(kMaxEntryBlocks); }
   // Returns the content of `block` after every Append so far, if that is known without a read.
@@ -93,6 +104,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   VolumeLayout layout_;
   LogWindow window_;
   LogMarks marks_;
+  std::optional<WriteWatch> watch_;
   uint64_t marker_generation_ = 0;  // Of the last marker that the session has appended.
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;

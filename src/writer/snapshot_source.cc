@@ -60,7 +60,7 @@ Task<Result<BlockData>> SnapshotSource::ReadBlocks(std::vector<BlockRange> range
                                                    ReadPriority priority) {
   const auto read = [&] {
     return ReadSnapshotFromMembers(client_, members_, snapshot_id_, ranges, priority,
-                                   DamageReport::kFromAllVoters);
+                                   DamageReport::kFromAllVoters, ticket_);
   };
   Result<BlockData> data = co_await RunWithRetries<BlockData>(read, 0);
   if (!data || data->damaged_indexes.empty()) co_return data;
@@ -81,7 +81,8 @@ Task<Result<BlockList>> SnapshotSource::ListBlocks(uint64_t base_snapshot_id,
     return ListSnapshotBlocksFromMembers(client_, members_,
                                          {.snapshot_id = snapshot_id_,
                                           .base_snapshot_id = base_snapshot_id,
-                                          .first_block = first_block});
+                                          .first_block = first_block,
+                                          .ticket = ticket_});
   };
   Result<BlockList> page = co_await RunWithRetries<BlockList>(list, base_snapshot_id);
   if (!page) co_return page;

@@ -6,13 +6,15 @@
 #include <vector>
 
 #include "base/task.h"
+#include "protocol/ancestor_ticket.h"
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
 
 namespace walbd {
 
-// Reads one snapshot from the members of its volume. It needs no epoch and no quorum, and repeats a
-// request for as long as no member answers it. It outlives its tasks, which may run concurrently.
+// Reads one snapshot, without a clone's inherited blocks (see SnapshotContent), from its members.
+// It needs no epoch and no quorum, and repeats a request for as long as no member answers it. It
+// outlives its tasks, which may run concurrently.
 class SnapshotSource {
  public:
   struct Failure {
@@ -29,6 +31,7 @@ class SnapshotSource {
                  FailureHandler on_failure);
 
   void SetMembers(std::vector<Member> members);
+  void SetTicket(const AncestorTicket& ticket) { ticket_ = ticket; }
 
   // `ranges` has at most kMaxReadBlocks. The result has no damaged block: if every voter has one
   // damaged, the error is kCorruption.
@@ -51,6 +54,7 @@ class SnapshotSource {
   StoreClient& client_;
   const uint64_t snapshot_id_;
   const FailureHandler on_failure_;
+  AncestorTicket ticket_;
   std::vector<Member> members_;   // In the order in which they are asked.
   std::deque<CachedPage> pages_;  // The newest is first. A client may ask for one extent at a time.
 };

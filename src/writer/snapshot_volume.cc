@@ -6,7 +6,7 @@
 
 #include "io/concurrency.h"
 #include "writer/block_merger.h"
-#include "writer/snapshot_source.h"
+#include "writer/snapshot_content.h"
 
 namespace walbd {
 namespace {
@@ -38,7 +38,7 @@ class SnapshotVolume final : public Writer {
   SnapshotVolume(StoreClient& client, WriterOptions options)
       : loop_(client.GetLoop()),
         options_(std::move(options)),
-        source_(client, options_.snapshot_id, options_.layout.members,
+        source_(client, options_.layout, options_.snapshot_id, options_.ancestor_access,
                 std::bind_front(&SnapshotVolume::HandleFailure, this)) {
     const SnapshotRecord* snapshot = GetSnapshots().FindById(options_.snapshot_id);
     size_bytes_ = snapshot != nullptr ? snapshot->size_bytes : 0;
@@ -164,7 +164,7 @@ class SnapshotVolume final : public Writer {
   EventLoop& loop_;
   WriterOptions options_;
   uint64_t size_bytes_ = 0;
-  SnapshotSource source_;
+  SnapshotContent source_;
   std::string last_error_message_ = "none";
   TimePoint next_refresh_time_;
   std::optional<Error> stop_error_;

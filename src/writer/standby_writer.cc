@@ -98,6 +98,7 @@ DirectWriterOptions StandbyWriter::CompleteOptions(DirectWriterOptions options) 
   options.layout = layout_;
   options.owner_name = options_.owner_name;
   options.retention_account = options_.retention_account;
+  options.ancestor_access = options_.ancestor_access;
   options.is_vm_gone = [this](const VmIdentity& vm) {
     return options_.is_vm_gone && options_.is_vm_gone(vm);
   };
@@ -198,14 +199,12 @@ Task<> StandbyWriter::ReportAllocated(uint64_t read_id, uint64_t size) {
 
 Task<> StandbyWriter::ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_t size) {
   for (TimePoint damage_deadline = TimePoint::max();;) {
+    const bool had_parent = layout_.settings.clone.HasParent();
     const QuorumSample sample = co_await SampleQuorum(client_, layout_);
-    const bool may_read = AcceptSample(sample);
+    // The barrier of a sample from before the end of a flatten may lack its last copies.
+    const bool may_read = AcceptSample(sample) && had_parent == layout_.settings.clone.HasParent();
     if (may_read && sample.barrier_seq) {
-      Result<Buffer> data = co_await ReadAfterBarrier(client_, sample, offset, size);
-      if (data && MustConfirmReads()) {
-        const QuorumSample next_sample = co_await SampleQuorum(client_, layout_);
-        if (!AcceptSample(next_sample)) data = MakeError(ErrorCode::kUnavailable, "unconfirmed");
-      }
+      Result<Buffer> data = co_await ReadConfirmed(sample, offset, size);
       const bool is_damaged = !data && data.error().code == ErrorCode::kCorruption;
       if (is_damaged) {
         damage_deadline = std::min(damage_deadline, loop_.GetTime() + kDamageRetryPeriod);
@@ -222,6 +221,32 @@ Task<> StandbyWriter::ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_
       StartMaintenanceWriter();
     }
   }
+}
+
+Task<Result<Buffer>> StandbyWriter::ReadConfirmed(QuorumSample sample, uint64_t offset,
+                                                  uint64_t size) {
+  const auto unconfirmed = std::unexpected(Error{ErrorCode::kUnavailable, "unconfirmed"});
+  const bool had_parent = layout_.settings.clone.HasParent();
+  const uint64_t first_offset = RoundDown(offset, kBlockSize);
+  std::vector<BlockRange> holes;
+  Result<Buffer> data = co_await ReadAfterBarrier(
+      client_, sample, first_offset, RoundUp(offset + size, kBlockSize) - first_offset, holes);
+  if (!data) co_return data;
+  // After the end of a flatten, which the next sample would show, a hole may be a discard.
+  const bool inherits = had_parent && !holes.empty();
+  if (inherits || MustConfirmReads()) {
+    const QuorumSample next_sample = co_await SampleQuorum(client_, layout_);
+    if (!AcceptSample(next_sample)) co_return unconfirmed;
+  }
+  if (inherits) {
+    if (!ancestors_)
+      ancestors_ = std::make_unique<AncestorReader>(client_, layout_, options_.ancestor_access);
+    const Result<bool> is_filled =
+        co_await ancestors_->FillHoles(first_offset / kBlockSize, *data, holes);
+    if (!is_filled) co_return std::unexpected(is_filled.error());
+    if (!*is_filled) co_return unconfirmed;
+  }
+  co_return data->Slice(offset - first_offset, size);
 }
 
 void StandbyWriter::StartMaintenanceWriter() {

@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "base/task.h"
+#include "writer/ancestor_reader.h"
 #include "writer/direct_writer.h"
 #include "writer/quorum_reader.h"
 
@@ -95,6 +96,8 @@ class StandbyWriter : public Writer {
   void CompleteRead(uint64_t read_id, Result<BufferList> data);
   void CompleteAllocationQuery(uint64_t read_id, std::vector<AllocationExtent> extents);
   Task<> ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_t size);
+  // Fails with kUnavailable if the read must start again.
+  Task<Result<Buffer>> ReadConfirmed(QuorumSample sample, uint64_t offset, uint64_t size);
   Task<> ReportAllocated(uint64_t read_id, uint64_t size);
   void StartMaintenanceWriter();
   void QueueWrite(Callback<> submit);
@@ -116,6 +119,7 @@ class StandbyWriter : public Writer {
   std::vector<Callback<>> waiting_writes_;
   Timer attached_timer_;
   Timer update_timer_;
+  std::unique_ptr<AncestorReader> ancestors_;  // Null until a clone is read in standby.
   TaskGroup standby_tasks_;
   TaskGroup size_task_;
   TaskGroup resize_check_task_;

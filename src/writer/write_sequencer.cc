@@ -8,6 +8,7 @@
 namespace walbd {
 
 bool WriteSequencer::ByteRange::IsCompound() const {
+  if (has_steps) return true;
   return (offset % kBlockSize != 0 || end_offset % kBlockSize != 0) &&
          offset / kBlockSize != (end_offset - 1) / kBlockSize;
 }

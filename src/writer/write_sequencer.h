@@ -17,9 +17,10 @@ namespace walbd {
 class WriteSequencer {
  public:
   // Calls `start` with the write's completion callback, at once or later. Writes that have a byte
-  // in common start in the order of these calls.
-  void Submit(uint64_t offset, uint64_t size, Callback<Status>&& done, auto start) {
-    const ByteRange range{offset, offset + size};
+  // in common start in the order of these calls. A write that `has_steps` is compound too.
+  void Submit(uint64_t offset, uint64_t size, Callback<Status>&& done, auto start,
+              bool has_steps = false) {
+    const ByteRange range{offset, offset + size, has_steps};
     const bool must_wait = HasOverlap(range, writes_.end());
     if (!must_wait && !range.IsCompound()) {
       start(std::move(done));
@@ -36,6 +37,7 @@ class WriteSequencer {
   struct ByteRange {
     uint64_t offset = 0;
     uint64_t end_offset = 0;
+    bool has_steps = false;
 
     bool IsCompound() const;
     bool Overlaps(ByteRange other) const {

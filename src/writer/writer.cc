@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "writer/clone_overlay.h"
 #include "writer/direct_writer.h"
 #include "writer/handover_writer.h"
 #include "writer/holder_writer.h"
@@ -16,8 +17,6 @@
 namespace walbd {
 namespace {
 
-// Bounds the work that one entry or one allocation query causes in a store.
-constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
 // An entry that is kept for a lagging member pins the buffer of its whole write. The entries of a
 // larger write get their own.
 constexpr uint64_t kMaxSharedPayloadSize = 4 * kMiB;
@@ -83,7 +82,15 @@ std::vector<AllocationExtent> ConvertToExtents(const BlockList& blocks, uint64_t
 class ByteWriter final : public DirectWriter {
  public:
   ByteWriter(StoreClient& client, DirectWriterOptions options)
-      : replicator_(client, std::move(options)), partial_writer_(replicator_) {}
+      : client_(client),
+        ancestor_access_(options.ancestor_access),
+        ignores_ancestors_(options.rollback_id != 0),
+        replicator_(client, ObserveLayout(std::move(options))),
+        partial_writer_(replicator_, [this](BlockRange blocks, Callback<Result<BufferList>> done) {
+          ReadBlocks(blocks, std::move(done));
+        }) {
+    UpdateOverlay();
+  }
 
   const VolumeLayout& GetLayout() const override { return replicator_.GetLayout(); }
   void UpdateLayout(const VolumeLayout& layout) override { replicator_.UpdateLayout(layout); }
@@ -136,10 +143,12 @@ class ByteWriter final : public DirectWriter {
 
   void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
     CheckRange(offset, size);
-    sequencer_.Submit(offset, size, std::move(done),
-                      [this, offset, size](Callback<Status>&& on_written) {
-                        StartWriteZeroes(offset, size, std::move(on_written));
-                      });
+    sequencer_.Submit(
+        offset, size, std::move(done),
+        [this, offset, size](Callback<Status>&& on_written) {
+          StartWriteZeroes(offset, size, std::move(on_written));
+        },
+        /*has_steps=*/is_clone_);
   }
 
   void GetAllocation(uint64_t offset, uint64_t size,
@@ -148,22 +157,45 @@ class ByteWriter final : public DirectWriter {
     const uint64_t first_block = offset / kBlockSize;
     const uint64_t block_count =
         std::min(DivideRoundingUp(offset + size, kBlockSize) - first_block, kMaxRangeBlocks);
-    replicator_.GetReads().ReadAllocation(
-        {first_block, static_cast<uint32_t>(block_count)},
-        [offset, size, done = std::move(done)](const BlockList& blocks) mutable {
-          done(ConvertToExtents(blocks, offset, offset + size));
-        });
+    const BlockRange range{first_block, static_cast<uint32_t>(block_count)};
+    auto on_listed = [offset, size, done = std::move(done)](const BlockList& blocks) mutable {
+      done(ConvertToExtents(blocks, offset, offset + size));
+    };
+    is_clone_ ? overlay_->ReadAllocation(range, std::move(on_listed))
+              : replicator_.GetReads().ReadAllocation(range, std::move(on_listed));
   }
 
  private:
+  DirectWriterOptions ObserveLayout(DirectWriterOptions options) {
+    options.on_layout_changed = [this, notify = std::move(options.on_layout_changed)]() mutable {
+      UpdateOverlay();
+      if (notify) notify();
+    };
+    return options;
+  }
+
+  void UpdateOverlay() {
+    is_clone_ = GetLayout().settings.clone.HasParent() && !ignores_ancestors_;
+    if (!is_clone_) return;
+    if (!overlay_) {
+      overlay_ =
+          std::make_unique<CloneOverlay>(client_, replicator_, partial_writer_, ancestor_access_);
+    }
+    if (ancestor_access_.find_layout) overlay_->OnLayoutChanged();
+  }
+
+  void ReadBlocks(BlockRange blocks, Callback<Result<BufferList>>&& done) {
+    is_clone_ ? overlay_->ReadData(blocks, std::move(done))
+              : replicator_.GetReads().ReadData(blocks, std::move(done));
+  }
+
   void StartRead(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
     const uint64_t first_block = offset / kBlockSize;
     const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
     const uint32_t piece_blocks =
         block_count > kBulkBlocks ? replicator_.GetReads().GetPieceBlocks() : kBulkBlocks;
     if (size == block_count * kBlockSize && block_count <= piece_blocks) {
-      replicator_.GetReads().ReadData({first_block, static_cast<uint32_t>(block_count)},
-                                      std::move(done));
+      ReadBlocks({first_block, static_cast<uint32_t>(block_count)}, std::move(done));
       return;
     }
     const auto pieces =
@@ -175,7 +207,7 @@ class ByteWriter final : public DirectWriter {
     for (size_t index = 0; index < pieces->size(); ++index) {
       const uint64_t skipped_count = index * piece_blocks;
       const auto count = std::min<uint32_t>(piece_blocks, block_count - skipped_count);
-      replicator_.GetReads().ReadData(
+      ReadBlocks(
           {first_block + skipped_count, count},
           [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
             if (data) (*pieces)[index] = std::move(*data);
@@ -191,33 +223,41 @@ class ByteWriter final : public DirectWriter {
       if (data.size() > kMaxSharedPayloadSize) payload.Compact();
       return payload;
     };
-    const auto make_entry = [&](BlockRange blocks) {
-      return MakeWriteEntry(blocks.first,
-                            slice(blocks.first * kBlockSize, blocks.count * kBlockSize));
+    const auto write_blocks = [&](BlockRange blocks, Callback<Status>&& on_written) {
+      partial_writer_.Append(
+          MakeWriteEntry(blocks.first, slice(blocks.first * kBlockSize, blocks.count * kBlockSize)),
+          std::move(on_written));
     };
     const uint32_t piece_blocks =
         data.size() > kBulkBlocks * kBlockSize ? replicator_.GetPieceBlocks() : kBulkBlocks;
-    SplitWrite(offset, data.size(), piece_blocks, slice, make_entry, std::move(done));
+    SplitWrite(offset, data.size(), piece_blocks, slice, write_blocks, std::move(done));
   }
 
   void StartWriteZeroes(uint64_t offset, uint64_t size, Callback<Status>&& done) {
     const auto make_zeros = [](uint64_t, uint64_t length) {
       return Buffer::AllocateZeroed(length);
     };
-    const auto make_entry = [](BlockRange blocks) {
-      return LogEntry{.kind = EntryKind::kZero, .blocks = blocks};
+    const auto zero_blocks = [this](BlockRange blocks, Callback<Status>&& on_written) {
+      partial_writer_.Append({.kind = EntryKind::kZero, .blocks = blocks}, std::move(on_written));
     };
-    SplitWrite(offset, size, kMaxRangeBlocks, make_zeros, make_entry, std::move(done));
+    if (!is_clone_)
+      return SplitWrite(offset, size, kMaxRangeBlocks, make_zeros, zero_blocks, std::move(done));
+    // The overlay's discards may complete in any order.
+    StatusJoiner joiner(std::move(done));
+    const auto discard_blocks = [&](BlockRange blocks, Callback<Status>&& on_written) {
+      overlay_->Discard(blocks, on_written ? std::move(on_written) : joiner.MakeCallback());
+    };
+    SplitWrite(offset, size, UINT32_MAX, make_zeros, discard_blocks, joiner.MakeCallback());
   }
 
   void CheckRange(uint64_t offset, uint64_t size) const {
     WALBD_CHECK(size > 0 && offset <= GetSize() && size <= GetSize() - offset);
   }
 
-  // Appends `make_entry(blocks)` for the whole blocks, at most `max_entry_blocks` each, and patches
-  // a partial first and last block with `make_patch(offset, size)`.
+  // Calls `write_blocks(blocks, done)` for the whole blocks, at most `max_entry_blocks` each, and
+  // patches a partial first and last block with `make_patch(offset, size)`.
   void SplitWrite(uint64_t offset, uint64_t size, uint64_t max_entry_blocks, auto make_patch,
-                  auto make_entry, Callback<Status>&& done) {
+                  auto write_blocks, Callback<Status>&& done) {
     const uint64_t end_offset = offset + size;
     const uint64_t head_end = std::min(RoundUp(offset, kBlockSize), end_offset);
     const uint64_t tail_offset = std::max(end_offset / kBlockSize * kBlockSize, head_end);
@@ -235,14 +275,18 @@ class ByteWriter final : public DirectWriter {
     for (uint64_t block = head_end / kBlockSize; block < end_block; block += max_entry_blocks) {
       const BlockRange blocks{block,
                               static_cast<uint32_t>(std::min(max_entry_blocks, end_block - block))};
-      partial_writer_.Append(make_entry(blocks),
-                             blocks.GetEnd() == end_block ? std::exchange(done, nullptr) : nullptr);
+      write_blocks(blocks, blocks.GetEnd() == end_block ? std::exchange(done, nullptr) : nullptr);
     }
   }
 
+  StoreClient& client_;
+  const AncestorAccess ancestor_access_;
+  const bool ignores_ancestors_;
+  bool is_clone_ = false;
   Replicator replicator_;
   PartialWriter partial_writer_;
   WriteSequencer sequencer_;
+  std::unique_ptr<CloneOverlay> overlay_;  // Null until `is_clone_` has been true.
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
 #include "protocol/writer_messages.h"
+#include "writer/ancestor_access.h"
 #include "writer/ownership_request.h"
 #include "writer/retention_account.h"
 #include "writer/volume.h"
@@ -35,6 +36,10 @@ struct WriterOptions {
   bool ignores_minority_claims = false;
   uint64_t snapshot_id = 0;  // If not 0, the session reads that snapshot. See snapshot_volume.h.
   RetentionAccount* retention_account = nullptr;  // Optional. It outlives the writer.
+  AncestorAccess ancestor_access;                 // For a clone.
+  // If it is not 0, a plain session is admitted during the Rollback with this id. It ignores a
+  // clone's ancestors, so its WriteZeroes makes blocks inherited again.
+  uint64_t rollback_id = 0;
 
   // Requests may be submitted from now on. Without a quorum the writer keeps trying, and neither
   // callback runs.

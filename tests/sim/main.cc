@@ -90,6 +90,8 @@ int main(int argc, char** argv) {
   app.add_flag("--read-errors", options.modes.has_read_errors,
                "Also inject transient read errors on any disk");
   app.add_flag("--snapshots", options.modes.has_snapshots, "Take, read and delete snapshots");
+  app.add_flag("--clones", options.modes.has_clones, "Clone, flatten and roll back volumes")
+      ->excludes("--snapshots");
   app.add_flag("--shards", options.modes.has_shards,
                "Give each store several shards, and move replicas between them");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")

@@ -23,6 +23,7 @@ void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume);
 void AddMoveCommand(CommandLine& command_line, CLI::App& volume);
 // `map` and `unmap`.
 void AddMapCommands(CommandLine& command_line, CLI::App& volume);
+void AddFlattenAndRollbackCommands(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.
 void AddImageCommands(CommandLine& command_line, CLI::App& volume);
 

@@ -12,6 +12,11 @@ namespace walbd {
 std::string FormatSettings(const VolumeSettings& settings, std::string default_text) {
   std::vector<std::string> parts;
   if (settings.is_importing) parts.emplace_back("import incomplete");
+  if (settings.clone.HasParent()) {
+    parts.push_back((settings.clone.is_flattening ? "being flattened, clone of " : "clone of ") +
+                    settings.clone.ancestors.front().volume_name);
+  }
+  if (settings.rollback) parts.emplace_back("rollback incomplete");
   if (settings.handover) parts.push_back("handover to " + settings.handover->destination_name);
   if (settings.unsettled_handover) {
     parts.push_back("unsettled handover to " + settings.unsettled_handover->destination_name);
@@ -40,6 +45,13 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
 
 nlohmann::ordered_json ToJson(const VolumeSettings& settings) {
   using Json = nlohmann::ordered_json;
+  Json parent;
+  if (settings.clone.HasParent()) {
+    const Ancestor& ancestor = settings.clone.ancestors.front();
+    parent = {{"volume", ancestor.volume_name},
+              {"snapshot_id", fmt::format("{:016x}", ancestor.snapshot_id)},
+              {"flattening", settings.clone.is_flattening}};
+  }
   return {{"iops", settings.request_limit.per_second},
           {"iops_burst", settings.request_limit.burst},
           {"bandwidth_bytes", settings.byte_limit.per_second},
@@ -47,6 +59,8 @@ nlohmann::ordered_json ToJson(const VolumeSettings& settings) {
           {"read_only", settings.is_read_only},
           {"class", settings.device_class},
           {"importing", settings.is_importing},
+          {"parent", std::move(parent)},
+          {"rolling_back", settings.rollback.has_value()},
           {"handover_to", settings.handover ? Json(settings.handover->destination_name) : Json()},
           {"granted_gateways", settings.granted_gateways}};
 }

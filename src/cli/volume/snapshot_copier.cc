@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cli/volume/interruption.h"
+#include "controller/clone_admin.h"
 #include "metadata/catalog.h"
 #include "protocol/block_ranges.h"
 
@@ -24,7 +25,7 @@ class BatchQueue {
     std::optional<Result<BlockData>> data;
   };
 
-  BatchQueue(EventLoop& loop, SnapshotSource& source, const SnapshotCopier::PageLister& list_page,
+  BatchQueue(EventLoop& loop, SnapshotContent& source, const SnapshotCopier::PageLister& list_page,
              uint64_t end_block)
       : source_(source), changed_(loop) {
     tasks_.Spawn(StartReads(list_page, end_block));
@@ -67,7 +68,7 @@ class BatchQueue {
     changed_.NotifyAll();
   }
 
-  SnapshotSource& source_;
+  SnapshotContent& source_;
   std::deque<Batch> batches_;
   bool is_listed_ = false;
   Condition changed_;
@@ -81,7 +82,8 @@ SnapshotCopier::SnapshotCopier(ClusterClient& client, const VolumeLayout& layout
     : client_(client),
       volume_name_(layout.name),
       snapshot_(std::move(snapshot)),
-      source_(client.GetAccess().stores, snapshot_.id, layout.members,
+      source_(client.GetAccess().stores, layout, snapshot_.id,
+              {MakeLayoutLookup(client.GetAccess().metadata, lookups_)},
               std::bind_front(&SnapshotCopier::HandleFailure, this)) {}
 
 // It keeps the members if etcd does not answer.
@@ -112,7 +114,7 @@ Task<Status> SnapshotCopier::HandleFailure(SnapshotSource::Failure failure) {
 }
 
 Status SnapshotCopier::CopyBlocks(uint64_t base_snapshot_id, const BatchHandler& on_batch) {
-  return CopyListedBlocks(std::bind_front(&SnapshotSource::ListBlocks, &source_, base_snapshot_id),
+  return CopyListedBlocks(std::bind_front(&SnapshotContent::ListBlocks, &source_, base_snapshot_id),
                           snapshot_.size_bytes / kBlockSize, on_batch);
 }
 

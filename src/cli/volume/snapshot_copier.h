@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/cluster_client.h"
-#include "writer/snapshot_source.h"
+#include "writer/snapshot_content.h"
 
 namespace walbd {
 
@@ -37,7 +37,8 @@ class SnapshotCopier {
   ClusterClient& client_;
   const std::string volume_name_;
   const SnapshotRecord snapshot_;
-  SnapshotSource source_;
+  TaskGroup lookups_;
+  SnapshotContent source_;
   TimePoint next_refresh_time_;
 };
 

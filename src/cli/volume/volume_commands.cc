@@ -23,6 +23,7 @@ struct VolumeArguments {
   std::string name;
   std::vector<std::string> names;  // Of `delete`.
   std::string new_name;
+  CloneSource source;
   std::optional<uint64_t> volume_id;
   LabelFilter label_filter;
   bool is_idempotent = false;
@@ -56,7 +57,8 @@ Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments
   }
   PrintValue(layouts, [&](const auto& created) {
     return fmt::format("Created {} volume{} of {}\n", created.size(),
-                       created.size() == 1 ? "" : "s", FormatSize(arguments.size_bytes));
+                       created.size() == 1 ? "" : "s",
+                       FormatSize(created.empty() ? arguments.size_bytes : created[0].size_bytes));
   });
   if (!first_error) return {};
   return MakeError(first_error->code, "{} of {} volumes were not created; first error: {}",
@@ -72,10 +74,11 @@ Status PrintChangedLayout(const Result<VolumeLayout>& layout, std::string_view v
 }
 
 Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
-  const CreateVolumeOperation volume{.name = arguments.name,
-                                     .size_bytes = arguments.size_bytes,
-                                     .settings = arguments.settings,
-                                     .allows_existing = arguments.is_idempotent};
+  CreateVolumeOperation volume{.name = arguments.name,
+                               .size_bytes = arguments.size_bytes,
+                               .settings = arguments.settings,
+                               .allows_existing = arguments.is_idempotent};
+  if (!arguments.source.volume_name.empty()) volume.source = arguments.source;
   if (arguments.count != 0) return CreateManyVolumes(client, arguments, volume);
   return PrintChangedLayout(client.Execute(volume), "Created");
 }
@@ -271,6 +274,17 @@ void AddVolumeCommands(CommandLine& command_line) {
   };
 
   CLI::App& create = add_command("create", "Create a thin volume with three replicas", RunCreate);
+  CLI::App& clone = *volume.add_subcommand("clone", "Create a thin, writable copy of a snapshot");
+  SetClusterAction(command_line, clone, arguments, RunCreate);
+  AddNameOption(clone, "VOLUME", arguments->source.volume_name, "volume", "The parent")->required();
+  AddVolumeName(clone, arguments->name);
+  AddNameOption(clone, "--snapshot", arguments->source.snapshot_name, "snapshot", "Of the parent")
+      ->required();
+  AddSizeOption(clone, "--size", arguments->size_bytes, "Volume size (default: the snapshot's)");
+  SetUsageCheck(clone, [&command_line, &clone, arguments] {
+    if (arguments->count != 0) command_line.UseGenericExitStatus(clone);
+    return arguments->settings.ValidateForNewVolume();
+  });
   CLI::App& list = add_command("list", "List the volumes", RunList);
   add_command("info", "Show a volume and its replicas", RunInfo);
   CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
@@ -288,6 +302,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   AddImageCommands(command_line, volume);
   AddDoubtfulCommands(command_line, volume);
   AddMoveCommand(command_line, volume);
+  AddFlattenAndRollbackCommands(command_line, volume);
   AddAttachCommand(command_line, volume);
   AddMapCommands(command_line, volume);
 
@@ -308,11 +323,14 @@ void AddVolumeCommands(CommandLine& command_line) {
   for (CLI::App* command : {&remove, &recover, &discard}) {
     command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
   }
-  create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
-      ->check(CLI::Range(1U, CreateVolumeSeriesOperation::kMaxCount));
-  arguments->settings.AddTo(create);
-  create.add_flag("--if-not-exists", arguments->is_idempotent,
-                  "Succeed if the volume exists with this size and these settings");
+  for (CLI::App* command : {&create, &clone}) {
+    command
+        ->add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
+        ->check(CLI::Range(1U, CreateVolumeSeriesOperation::kMaxCount));
+    arguments->settings.AddTo(*command);
+    command->add_flag("--if-not-exists", arguments->is_idempotent,
+                      "Succeed if the volume exists with this size and these settings");
+  }
   AddLabelFilterOption(list, arguments->label_filter);
   AddNameOption(rename, "NEW_NAME", arguments->new_name, "volume", "A name that is free")
       ->required();

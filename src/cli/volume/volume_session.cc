@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cli/volume/interruption.h"
+#include "controller/clone_admin.h"
 #include "gateway/export.h"
 #include "metadata/catalog.h"
 
@@ -31,6 +32,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
     WriterOptions options{.layout = layout,
                           .owner_name = identity.IsNamedGateway() ? identity.name : owner_name,
                           .expects_writes = !is_read_only};
+    options.ancestor_access.find_layout = MakeLayoutLookup(client_.GetAccess().metadata, lookups_);
     options.on_attached = [this] {
       is_attached_ = true;
       changed_.NotifyAll();

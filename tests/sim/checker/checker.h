@@ -22,6 +22,8 @@ struct CheckedVolume {
   GrantHistory grants;
   // A session on one of these gateways may be in standby: it fences no other until it writes.
   std::set<std::string> handover_destinations;
+  // Of a clone: the write id or kZeroContent in each cell of its parent snapshot.
+  std::vector<uint64_t> inherited_contents;
 };
 
 // The checks that span all volumes of one run, and the run's first violation.

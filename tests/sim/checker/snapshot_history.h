@@ -22,6 +22,8 @@ class SnapshotHistory {
 
   uint64_t GetBlockCount() const { return is_known_.size(); }
   bool IsFullyRead() const { return known_count_ == is_known_.size(); }
+  // Requires IsFullyRead.
+  const std::vector<uint64_t>& GetContents() const { return contents_; }
 
   // Fails if an earlier read has returned other content for `block`. The read of the last unknown
   // block compares the whole snapshot with the writes of `volume`.

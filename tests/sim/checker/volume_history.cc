@@ -148,6 +148,15 @@ Status VolumeHistory::RollBackTo(ByteSpan content) {
   return {};
 }
 
+void VolumeHistory::ReplaceContent(std::span<const uint64_t> contents) {
+  write_log_.ReplaceContent(contents, ++now_);
+  pending_writes_.clear();
+  blocks_.clear();
+  const std::array<LogicalTime, kCellsPerBlock> deadlines{};
+  for (uint64_t block = 0; block < contents.size() / kCellsPerBlock; ++block)
+    GetBlock(block).ResetContent(contents.subspan(block * kCellsPerBlock), deadlines);
+}
+
 Status VolumeHistory::CheckData(const Read& read, CellRange cells, ByteSpan data) {
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     const CellRange block_cells = cells.ClipToBlock(block);

@@ -55,6 +55,9 @@ class VolumeHistory {
   // its history. Unacknowledged writes may still follow. Reads in progress may return either state.
   // A session that was fenced after that point may continue, since its successor is lost.
   Status RollBackTo(ByteSpan content);
+  // A clone starts with `contents`, or a rollback has restored them: a write id or kZeroContent for
+  // each cell, and zeros beyond. Every session has ended, and none of its writes may still follow.
+  void ReplaceContent(std::span<const uint64_t> contents);
 
  private:
   struct Session {

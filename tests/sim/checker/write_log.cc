@@ -37,14 +37,27 @@ Result<WriteLog::Point> WriteLog::FindPoint(std::span<const uint64_t> contents,
 
 Status WriteLog::CheckSnapshot(std::span<const uint64_t> contents, LogicalTime begin_time,
                                LogicalTime end_time) const {
-  WriteLog earlier_writes = *this;
-  absl::erase_if(earlier_writes.writes_,
-                 [end_time](const auto& entry) { return entry.second.start_time > end_time; });
+  const auto& [base_time, base] = *std::prev(base_contents_.upper_bound(begin_time));
+  WriteLog earlier_writes;
+  std::vector<bool> may_be_zero(contents.size());
+  for (const auto& [write_id, write] : writes_) {
+    if (write.start_time < base_time || write.start_time > end_time) continue;
+    earlier_writes.writes_.emplace(write_id, write);
+    for (uint64_t cell = write.cells.begin; write.is_zero && cell < write.cells.end; ++cell) {
+      if (cell < contents.size()) may_be_zero[cell] = true;
+    }
+  }
   for (size_t cell = 0; cell < contents.size(); ++cell) {
-    if (contents[cell] == kZeroContent || earlier_writes.writes_.contains(contents[cell])) continue;
-    return MakeError(ErrorCode::kCorruption,
-                     "block {} holds write {}, which began after the snapshot was created",
-                     cell / kCellsPerBlock, contents[cell]);
+    if (contents[cell] == (cell < base.size() ? base[cell] : kZeroContent)) continue;
+    if (contents[cell] == kZeroContent ? may_be_zero[cell]
+                                       : earlier_writes.writes_.contains(contents[cell]))
+      continue;
+    const bool is_later =
+        writes_.contains(contents[cell]) && writes_.at(contents[cell]).start_time > end_time;
+    return MakeError(ErrorCode::kCorruption, "block {} holds write {}, which {}",
+                     cell / kCellsPerBlock, contents[cell],
+                     is_later ? "began after the snapshot was created"
+                              : "is not the content of its cloning or rollback");
   }
   const Result<Point> point = earlier_writes.FindPoint(contents, begin_time);
   return point ? Status() : std::unexpected(point.error());

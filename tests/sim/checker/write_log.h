@@ -25,6 +25,10 @@ class WriteLog {
   void AcknowledgeWrite(uint64_t write_id, LogicalTime now) {
     writes_.at(write_id).acknowledgement_time = now;
   }
+  // The later snapshots start from `contents`, and have no earlier write apart from those.
+  void ReplaceContent(std::span<const uint64_t> contents, LogicalTime now) {
+    base_contents_[now].assign(contents.begin(), contents.end());
+  }
   // Any write so far may have been lost.
   void ForgetAcknowledgements();
 
@@ -47,6 +51,7 @@ class WriteLog {
   };
 
   absl::btree_map<uint64_t, Write> writes_;  // By id.
+  absl::btree_map<LogicalTime, std::vector<uint64_t>> base_contents_{{0, {}}};
 };
 
 }  // namespace walbd::sim

@@ -69,14 +69,19 @@ Task<> Cluster::SwitchFormatVersion(Duration delay) {
   if (raised) simulation_.CountEvent("fault.format_switched");
 }
 
-Task<Status> Cluster::AddVolume(uint64_t block_count) {
+CheckedVolume& Cluster::PrepareVolume(VolumeSpec& spec) {
   CheckedVolume& volume = volumes_.emplace_back();
-  volume.name = fmt::format("volume{}", volumes_.size() - 1);
-  volume.block_count = block_count;
-  VolumeSpec spec{.name = volume.name, .size_bytes = block_count * kBlockSize};
+  spec.name = volume.name = fmt::format("volume{}", volumes_.size() - 1);
+  volume.block_count = spec.size_bytes / kBlockSize;
   for (const GatewayHost& gateway : gateways_) {
     if (gateway.IsConfined()) spec.settings.granted_gateways.push_back(gateway.GetName());
   }
+  return volume;
+}
+
+Task<Status> Cluster::AddVolume(uint64_t block_count) {
+  VolumeSpec spec{.size_bytes = block_count * kBlockSize};
+  CheckedVolume& volume = PrepareVolume(spec);
   const Result<VolumeLayout> layout = co_await CreateVolume(GetAdminAccess(), spec);
   if (!layout) co_return std::unexpected(layout.error());
   active_volumes_.push_back(&volume);
@@ -151,6 +156,11 @@ std::optional<StoreProgress> Cluster::GetPublishedProgress(uint64_t store_id) co
 VolumeLayout Cluster::GetLayout(const CheckedVolume& volume) const {
   const KeyValue& entry = metadata_server_.GetEntries().at(keys::GetVolumeKey(volume.name));
   return DecodeRecord<VolumeRecord>(entry).value().layout;
+}
+
+std::span<const uint64_t> Cluster::GetInheritedContents(const CheckedVolume& volume) const {
+  if (volume.inherited_contents.empty() || !GetLayout(volume).settings.clone.HasParent()) return {};
+  return volume.inherited_contents;
 }
 
 Result<ClusterStatus> Cluster::FetchClusterStatus() {

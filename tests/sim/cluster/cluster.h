@@ -66,6 +66,9 @@ class Cluster {
   std::vector<CheckedVolume*>& GetVolumes() { return active_volumes_; }
   // Creates a volume with a new name and adds it to GetVolumes.
   Task<Status> AddVolume(uint64_t block_count);
+  // Gives `spec` a new name and its grants. The caller creates the volume and adds it to
+  // GetVolumes.
+  CheckedVolume& PrepareVolume(VolumeSpec& spec);
 
   // Returns the clients whose sessions have not ended: all, or those of `volume`.
   std::vector<Client*> ListClients(const CheckedVolume* volume = nullptr);
@@ -86,6 +89,8 @@ class Cluster {
 
   // These read etcd's content directly, even while it is down.
   VolumeLayout GetLayout(const CheckedVolume& volume) const;
+  // What the holes of its replicas stand for. It is empty unless the volume has a parent.
+  std::span<const uint64_t> GetInheritedContents(const CheckedVolume& volume) const;
   std::optional<StoreProgress> GetPublishedProgress(uint64_t store_id) const;
 
   // These run the simulation until the operator's request has been answered.

@@ -135,8 +135,10 @@ Status CompareReplicas(Cluster& cluster, CheckedVolume& volume, BlockRange range
       continue;
     }
     const auto read = volume.history.BeginRead(CellRange::FromBlocks(range.first, range.count));
-    cluster.GetChecker().Expect(volume.history.CompleteRead(read, ExpandHoles(*data)), subject);
-    if (first_data && ExpandHoles(*data) != ExpandHoles(*first_data)) {
+    const std::span inherited_contents = cluster.GetInheritedContents(volume);
+    const std::vector<uint8_t> bytes = ExpandHoles(*data, range.first, inherited_contents);
+    cluster.GetChecker().Expect(volume.history.CompleteRead(read, bytes), subject);
+    if (first_data && bytes != ExpandHoles(*first_data, range.first, inherited_contents)) {
       cluster.GetChecker().Fail(fmt::format("{} differs from the first replica in blocks [{}, {})",
                                             subject, range.first, range.GetEnd()));
     }

@@ -7,6 +7,7 @@
 #include "gateway/export_router.h"
 #include "gateway/nbd/server.h"
 #include "tests/unit/gateway/simulated_worker.h"
+#include "writer/ancestor_cache.h"
 
 namespace walbd::sim {
 namespace {
@@ -20,7 +21,8 @@ class GatewayHost::NbdFrontEnd {
  public:
   explicit NbdFrontEnd(GatewayHost& host)
       : worker_(host.GetProcess(), memory_budget_,
-                [&host](WriterOptions options) {
+                [this, &host](WriterOptions options) {
+                  options.ancestor_access.cache = &ancestor_cache_;
                   options.owner_name = host.GetName();
                   return Writer::Create(host.GetStoreClient(), std::move(options));
                 }),
@@ -35,6 +37,7 @@ class GatewayHost::NbdFrontEnd {
 
  private:
   MemoryBudget memory_budget_;
+  AncestorCache ancestor_cache_{200 * kBlockSize};
   SimulatedWorker worker_;
   CatalogGate gate_;
   ExportRouter router_;

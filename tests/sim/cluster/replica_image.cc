@@ -7,6 +7,7 @@
 #include "protocol/admin_messages.h"
 #include "replica/replica_metadata.h"
 #include "store/store.h"
+#include "tests/sim/checker/block_content.h"
 #include "tests/sim/runtime/simulation.h"
 
 namespace walbd::sim {
@@ -58,6 +59,18 @@ std::vector<uint8_t> ExpandHoles(const BlockData& data) {
     std::copy_n(data.payload.Slice(payload_offset, kBlockSize).data(), kBlockSize,
                 bytes.data() + (index * kBlockSize));
     payload_offset += kBlockSize;
+  }
+  return bytes;
+}
+
+std::vector<uint8_t> ExpandHoles(const BlockData& data, uint64_t first_block,
+                                 std::span<const uint64_t> inherited_contents) {
+  std::vector<uint8_t> bytes = ExpandHoles(data);
+  const CellRange cells = CellRange::FromBlocks(first_block, data.checksums.size());
+  for (uint64_t cell = cells.begin; cell < std::min(cells.end, inherited_contents.size()); ++cell) {
+    if (data.checksums[cell / kCellsPerBlock - first_block] != kHoleChecksum) continue;
+    std::ranges::copy(GenerateContent(inherited_contents[cell], {cell, cell + 1}).span(),
+                      bytes.data() + CellRange{cells.begin, cell}.GetSize());
   }
   return bytes;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "protocol/layout.h"
@@ -22,5 +23,8 @@ std::vector<ReplicaImage> ReadCompleteReplicas(Disk& disk, const VolumeLayout& l
 
 // Returns the blocks of `data`, with zeros for its holes.
 std::vector<uint8_t> ExpandHoles(const BlockData& data);
+// The same for blocks of a clone from `first_block` on, whose holes have `inherited_contents`.
+std::vector<uint8_t> ExpandHoles(const BlockData& data, uint64_t first_block,
+                                 std::span<const uint64_t> inherited_contents);
 
 }  // namespace walbd::sim

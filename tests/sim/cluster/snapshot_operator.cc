@@ -90,6 +90,7 @@ Task<Status> SnapshotOperator::Delete(Snapshot& snapshot) {
 
 Task<Status> SnapshotOperator::Read(Snapshot& snapshot, Member member) {
   const std::string subject = fmt::format("{} at {}", snapshot.volume->name, member.store.address);
+  const std::span inherited_contents = cluster_.GetInheritedContents(*snapshot.volume);
   const BlockRange all_blocks{0, static_cast<uint32_t>(snapshot.history.GetBlockCount())};
   Status status;
   for (const std::vector<BlockRange>& batch : SplitRanges({&all_blocks, 1}, kMaxReadBlocks)) {
@@ -103,7 +104,8 @@ Task<Status> SnapshotOperator::Read(Snapshot& snapshot, Member member) {
     }
     if (!reply) co_return MakeError(reply.error().code, "{}: {}", subject, reply.error().message);
     if (snapshot.may_be_deleted) continue;
-    const std::vector<uint8_t> bytes = ExpandHoles(reply->data);
+    const std::vector<uint8_t> bytes =
+        ExpandHoles(reply->data, batch.front().first, inherited_contents);
     for (uint32_t index = 0; index < batch.front().count; ++index) {
       const uint64_t block = batch.front().first + index;
       if (std::ranges::binary_search(reply->data.damaged_indexes, index)) {

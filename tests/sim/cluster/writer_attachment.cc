@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "controller/clone_admin.h"
 #include "gateway/export.h"
 #include "metadata/catalog.h"
 #include "tests/sim/cluster/attachment.h"
@@ -19,6 +20,7 @@ class WriterAttachment final : public Attachment {
     options.on_layout_refresh_needed = [this] {
       if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
     };
+    options.ancestor_access.find_layout = MakeLayoutLookup(gateway.GetMetadata(), lookups_);
     tasks_.Spawn(CreateWriter(std::move(options)));
   }
 
@@ -63,6 +65,7 @@ class WriterAttachment final : public Attachment {
   Host& gateway_;
   std::string volume_name_;
   Catalog catalog_;
+  TaskGroup lookups_;
   std::unique_ptr<Writer> writer_;
   Callback<> on_released_;  // Set only before the writer exists.
   Callback<Error> on_stopped_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "controller/attachment_admin.h"
+#include "tests/sim/cluster/clone_operator.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/snapshot_operator.h"
 #include "tests/sim/cluster/volume_commands.h"
@@ -36,6 +37,7 @@ class RandomRun {
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
     if (modes.has_snapshots) snapshot_operator_.emplace(cluster);
+    if (modes.has_clones) clone_operator_.emplace(cluster);
     if (modes.has_read_errors) injector_.EnableReadErrors();
     if (modes.has_shards) shard_move_task_.Spawn(MoveReplicasBetweenShards(cluster));
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
@@ -59,21 +61,27 @@ class RandomRun {
       if (random_.GenerateBool(0.3)) {
         for (Client* client : cluster_.ListClients()) client->session.Close();
       }
-      CheckConvergence(cluster_);
-      if (snapshot_operator_) snapshot_operator_->CheckConvergence();
+      CheckVolumesAndSnapshots();
       damager_.RecordConvergence();
     }
     CheckCatalogLossReports();
     if (!random_.GenerateBool(0.15)) return;
     RestoreAndRebuildCatalog(cluster_, old_snapshot_);
     damager_.RestartNodesBehindBackup();
-    CheckConvergence(cluster_);
-    if (snapshot_operator_) snapshot_operator_->CheckConvergence();
+    CheckVolumesAndSnapshots();
   }
 
  private:
+  void CheckVolumesAndSnapshots() {
+    CheckConvergence(cluster_);
+    if (snapshot_operator_) snapshot_operator_->CheckConvergence();
+    if (clone_operator_) clone_operator_->GetSnapshotOperator().CheckConvergence();
+  }
+
   bool HasAdminTasks() const {
-    return admin_tasks_.GetTaskCount() > 0 || (snapshot_operator_ && !snapshot_operator_->IsIdle());
+    return admin_tasks_.GetTaskCount() > 0 ||
+           (snapshot_operator_ && !snapshot_operator_->IsIdle()) ||
+           (clone_operator_ && !clone_operator_->IsIdle());
   }
 
   void RunStep() {
@@ -83,6 +91,8 @@ class RandomRun {
     }
     for (int count = 0; snapshot_operator_ && count < 2; ++count)
       snapshot_operator_->StartRandomOperation();
+    for (int count = 0; clone_operator_ && count < 2; ++count)
+      clone_operator_->StartRandomOperation(!vm_operator_ && admin_tasks_.GetTaskCount() == 0);
     AddLoad();
     const std::string host = WaitForFaultTime();
     if (!cluster_.GetVolumes().empty() && random_.GenerateBool(session_change_probability_)) {
@@ -247,7 +257,7 @@ class RandomRun {
 
   bool TryLoseQuorum() {
     WaitForFaultTime();
-    if (HasAdminTasks() || damager_.HasEverDamagedBlocks()) return false;
+    if (clone_operator_ || HasAdminTasks() || damager_.HasEverDamagedBlocks()) return false;
     if (vm_operator_ && !vm_operator_->TryBeginForcedRecovery()) return false;
     injector_.CancelRecoveries();
     const auto on_recovered = [this] {
@@ -260,7 +270,8 @@ class RandomRun {
   }
 
   Task<> RecreateVolume() {
-    if (!vm_operator_) co_await ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes()));
+    if (!vm_operator_ && !clone_operator_)
+      co_await ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes()));
   }
 
   Task<> ReplaceVolume(CheckedVolume* volume, bool is_lost = false) {
@@ -385,6 +396,7 @@ class RandomRun {
   // Present in the runs that have VMs. It then gives the commands that move or delete a volume.
   std::optional<VmOperator> vm_operator_;
   std::optional<SnapshotOperator> snapshot_operator_;
+  std::optional<CloneOperator> clone_operator_;
   TaskGroup admin_tasks_;
   TaskGroup shard_move_task_;
 };
@@ -400,6 +412,7 @@ RunResult RunSeed(uint64_t seed, RunModes modes) {
     options.node.disk_size += kGiB;
     if (seed % 4 == 0) options.volume_block_counts.front() += 4096;
   }
+  if (modes.has_clones) options.node.disk_size += 2 * kGiB;
   if (modes.has_shards) {
     const auto shard_count = static_cast<uint32_t>(option_random.GenerateBetween(2, 4));
     options.node.SetShards(shard_count, option_random.GenerateBetween(2, shard_count));

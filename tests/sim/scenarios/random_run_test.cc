@@ -29,7 +29,8 @@ std::map<uint64_t, RunResult> RunSeeds(const std::vector<uint64_t>& seeds, RunMo
                                  << (modes.has_crc_collisions ? " --crc-collisions" : "")
                                  << (modes.has_read_errors ? " --read-errors" : "")
                                  << (modes.has_shards ? " --shards" : "")
-                                 << (modes.has_snapshots ? " --snapshots" : "");
+                                 << (modes.has_snapshots ? " --snapshots" : "")
+                                 << (modes.has_clones ? " --clones" : "");
                              results[seed] = result;
                            });
   return results;
@@ -174,6 +175,17 @@ TEST(RandomRunTest, SeedsWithSnapshotsPassAndImportThem) {
   EXPECT_THAT(event_names,
               ::testing::IsSupersetOf({"client.snapshot_read", "client.snapshot_changes_listed",
                                        "replica.snapshot_imported", "store.snapshot_merged"}));
+}
+
+TEST(RandomRunTest, SeedsWithClonesPassAndReachEachOperation) {
+  std::set<std::string, std::less<>> event_names;
+  for (const auto& [seed, result] :
+       RunSeeds(ListSeeds(kIsSanitized ? 20 : 200), {.has_clones = true})) {
+    for (const EventCount& event : result.events) event_names.insert(event.name);
+  }
+  EXPECT_THAT(event_names,
+              ::testing::IsSupersetOf(
+                  {"client.clone_created", "client.clone_flattened", "client.volume_rolled_back"}));
 }
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {

@@ -49,8 +49,9 @@ TEST_P(ReplicaReadTest, S9QuorumReadMergesTheIntactBlocksOfSeveralReplicas) {
   StoreClient& store_client = scenario.GetAdmin().GetStoreClient();
   const QuorumSample sample = scenario.GetSimulation().RunTask(
       SampleQuorum(store_client, scenario.GetLayout(scenario.GetVolume())));
-  const Result<Buffer> data =
-      scenario.GetSimulation().RunTask(ReadAfterBarrier(store_client, sample, 0, 4 * kBlockSize));
+  std::vector<BlockRange> holes;
+  const Result<Buffer> data = scenario.GetSimulation().RunTask(
+      ReadAfterBarrier(store_client, sample, 0, 4 * kBlockSize, holes));
   ASSERT_TRUE(data);
   for (uint64_t block = 0; block < 4; ++block) {
     EXPECT_EQ(GetTaggedBlock(ReadContentTag(data->data() + block * kBlockSize)), block);

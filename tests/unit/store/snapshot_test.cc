@@ -186,6 +186,42 @@ TEST(SnapshotTest, FullStoreDelaysWritesAndNeverTheFlusherOrADeletion) {
   EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
 }
 
+TEST(SnapshotTest, FullStoreAdmitsADiscardOfHolesAndPreservedBlocks) {
+  // The sparse extents have more holes than the working space of a merge has blocks.
+  constexpr BlockRange kDenseBlocks{0, kExtentBlocks};
+  constexpr BlockRange kSparseBlocks{kExtentBlocks, 2 * kExtentBlocks};
+  SnapshotHarness harness(kSparseBlocks.GetEnd(),
+                          {.device_size = 136 * kMiB, .store = {.overcommit_ratio = 10}});
+  harness.Write(kDenseBlocks, 10000);
+  for (const uint64_t block : {kExtentBlocks + 5, 2 * kExtentBlocks + 5})
+    harness.Write({block, 1}, 1);
+  harness.Mark(1);
+  for (const uint64_t block : {kExtentBlocks + 5, 2 * kExtentBlocks + 5})
+    harness.Write({block, 1}, 2);
+  harness.Settle();
+  // Another replica takes the spare extents.
+  harness.CreateReplica(2, 64 * kExtentBlocks);
+  ReplicaLog& other = harness.GetReplica(2);
+  for (uint64_t block = 0;; block += kExtentBlocks) {
+    LogEntry entry = MakeWrite({block, 1}, 3);
+    AssignPosition(entry, other.GetLastPosition());
+    if (!other.TryAdmit(entry)) break;
+    other.Append(entry);
+    other.Commit(entry.position.seq);
+    harness.Flush(other);
+  }
+  harness.Restart();  // No checksum page is in memory.
+  LogEntry discard{.kind = EntryKind::kZero, .blocks = kSparseBlocks};
+  AssignPosition(discard, harness.GetLog().GetLastPosition());
+  EXPECT_FALSE(harness.GetLog().TryAdmit(discard));
+  harness.Settle();
+  ASSERT_TRUE(harness.GetLog().TryAdmit(discard));
+  harness.Commit(discard);
+  harness.Settle();
+  EXPECT_THAT(harness.ReadSnapshot(1, {kExtentBlocks + 5, 1}).value(), ElementsAre(1));
+  EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
+}
+
 TEST(SnapshotTest, DamagedAndUnreadableBlocksStayDamagedUntilTheyAreRepaired) {
   SnapshotHarness harness(kExtentBlocks);
   harness.Write({0, 4}, 100);

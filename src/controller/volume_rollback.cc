@@ -1,0 +1,292 @@
+#include "controller/volume_rollback.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "controller/attachment_admin.h"
+#include "controller/clone_admin.h"
+#include "controller/current_record.h"
+#include "controller/member_requests.h"
+#include "controller/placement.h"
+#include "controller/settings_update.h"
+#include "controller/snapshot_admin.h"
+#include "io/concurrency.h"
+#include "protocol/block_ranges.h"
+#include "protocol/validation.h"
+#include "writer/quorum_reader.h"
+#include "writer/snapshot_source.h"
+#include "writer/writer.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kRollbackStallTimeout = 60s;
+constexpr Duration kRollbackRetryDelay = 100ms;
+// A gateway releases a volume shortly after its last connection closes.
+constexpr Duration kRollbackDetachTimeout = 1s;
+constexpr size_t kMaxConcurrentRestores = 4;
+
+// The attachment that writes the snapshot's blocks.
+class RollbackSession {
+ public:
+  // With `commits_version`, the attach outdates saved guests even if no block has changed.
+  RollbackSession(ClusterAccess cluster, const VolumeLayout& layout, Rollback rollback,
+                  bool commits_version)
+      : cluster_(cluster),
+        rollback_(rollback),
+        source_(cluster.stores, rollback.snapshot_id, layout.members,
+                std::bind_front(&RollbackSession::HandleReadFailure, this)),
+        writer_(Writer::Create(cluster.stores,
+                               {.layout = layout,
+                                .owner_name = "volume rollback",
+                                .expects_writes = commits_version,
+                                .rollback_id = rollback.id,
+                                .on_attached = [this] { FinishRequest(Status()); },
+                                .on_stopped = [this](Error error) { Fail(std::move(error)); }})) {}
+
+  // Waits for the attach, and later for the writes.
+  Task<Status> WaitUntilIdle(uint64_t max_pending_count = 0) {
+    while (status_ && pending_count_ > max_pending_count) {
+      co_await changed_.Wait(1s);
+      if (loop_.GetTime() - progress_time_ < kRollbackStallTimeout) continue;
+      Fail({ErrorCode::kTimeout,
+            fmt::format("volume {} has not answered for {} s: {}", GetLayout().name,
+                        kRollbackStallTimeout / 1s, writer_->DescribeState())});
+    }
+    co_return status_;
+  }
+
+  const Status& GetStatus() const { return status_; }
+  const VolumeLayout& GetLayout() const { return writer_->GetLayout(); }
+  void UpdateLayout(const VolumeLayout& layout) { writer_->UpdateLayout(layout); }
+
+  // The layout has the rollback. The session's own writes add no block to the list.
+  Task<Result<uint64_t>> RestoreChangedBlocks() {
+    const Result<uint64_t> last_seq = co_await FetchLastSeq();
+    if (!last_seq) co_return last_seq;
+    uint64_t restored_count = 0;
+    for (uint64_t block = 0; block < GetLayout().GetBlockCount() && status_;) {
+      const Result<BlockList> page = co_await ListChanges(*last_seq, block);
+      if (!page) co_return std::unexpected(page.error());
+      const std::vector<std::vector<BlockRange>> batches =
+          SplitRanges(ClipRanges(page->ranges, GetLayout().GetBlockCount()), kMaxReadBlocks);
+      const IndexedTask restore = [&](size_t index) { return RestoreBatch(batches[index]); };
+      co_await RunConcurrently(loop_, batches.size(), kMaxConcurrentRestores, restore);
+      restored_count += CountBlocks(page->ranges);
+      block = page->end_block;
+    }
+    const Status written = co_await WaitUntilIdle();
+    if (!written) co_return std::unexpected(written.error());
+    co_return restored_count* kBlockSize;
+  }
+
+ private:
+  void Fail(Error error) {
+    if (status_) status_ = std::unexpected(std::move(error));
+    changed_.NotifyAll();
+  }
+  void FinishRequest(Status status) {
+    --pending_count_;
+    progress_time_ = loop_.GetTime();
+    if (!status) Fail(std::move(status.error()));
+    changed_.NotifyAll();
+  }
+
+  Task<Status> HandleReadFailure(SnapshotSource::Failure failure) {
+    source_.SetMembers(GetLayout().members);
+    if (failure.elapsed >= kRollbackStallTimeout) Fail(std::move(failure.error));
+    co_return status_;
+  }
+
+  // Returns a seq that no entry of an earlier client exceeds.
+  Task<Result<uint64_t>> FetchLastSeq() {
+    const TimePoint deadline = loop_.GetTime() + kRollbackStallTimeout;
+    for (; status_ && loop_.GetTime() < deadline; co_await Sleep(loop_, kRollbackRetryDelay / 10)) {
+      const QuorumSample sample = co_await SampleQuorum(cluster_.stores, GetLayout());
+      if (sample.barrier_seq) co_return *sample.barrier_seq;
+    }
+    Fail({ErrorCode::kTimeout, fmt::format("volume {} has no quorum", GetLayout().name)});
+    co_return std::unexpected(status_.error());
+  }
+
+  Task<Result<BlockList>> ListChanges(uint64_t last_seq, uint64_t first_block) {
+    const TimePoint deadline = loop_.GetTime() + kRollbackStallTimeout;
+    for (; status_; ++list_member_index_) {
+      const std::vector<Member>& members = GetLayout().members;
+      const Member member = members[list_member_index_ % members.size()];
+      const ListSnapshotChangesRequest request{.replica_id = member.replica_id,
+                                               .snapshot_id = rollback_.snapshot_id,
+                                               .end_seq = last_seq + 1,
+                                               .first_block = first_block};
+      Result<ListBlocksReply> reply =
+          co_await cluster_.stores.Call(member.store, request, kMutationTimeout);
+      if (reply && IsValidBlockList(reply->blocks, first_block, kMaxVolumeBlocks))
+        co_return std::move(reply->blocks);
+      if (loop_.GetTime() >= deadline)
+        Fail({ErrorCode::kUnavailable, reply ? "malformed list" : reply.error().message});
+      co_await Sleep(loop_, kRollbackRetryDelay);
+    }
+    co_return std::unexpected(status_.error());
+  }
+
+  Task<> RestoreBatch(std::vector<BlockRange> ranges) {
+    if (!status_) co_return;
+    const Result<BlockData> data = co_await source_.ReadBlocks(ranges, ReadPriority::kForeground);
+    if (!data) Fail(data.error());
+    if (!status_) co_return;
+    const std::vector<BlockRun> runs = SplitIntoRuns(ranges, *data);
+    const auto on_written = std::bind_front(&RollbackSession::FinishRequest, this);
+    pending_count_ += runs.size();
+    progress_time_ = loop_.GetTime();
+    for (const BlockRun& run : runs) {
+      const uint64_t offset = run.blocks.first * kBlockSize;
+      run.data.empty() ? writer_->WriteZeroes(offset, run.blocks.count * kBlockSize, on_written)
+                       : writer_->Write(offset, run.data, on_written);
+    }
+    std::ignore = co_await WaitUntilIdle(runs.size() * (kMaxConcurrentRestores - 1));
+  }
+
+  ClusterAccess cluster_;
+  EventLoop& loop_ = cluster_.stores.GetLoop();
+  const Rollback rollback_;
+  Status status_;
+  uint64_t pending_count_ = 1;  // The attach is the first.
+  TimePoint progress_time_ = loop_.GetTime();
+  size_t list_member_index_ = 0;
+  Condition changed_{loop_};
+  SnapshotSource source_;
+  std::unique_ptr<Writer> writer_;
+};
+
+Status CheckCanRollBack(const VolumeStatus& volume) {
+  const VolumeLayout& layout = volume.record.layout;
+  std::string obstacle;
+  if (volume.ownership.HasHolders()) {
+    obstacle = fmt::format("is attached by {}; stop that client first",
+                           DescribeOwner(volume).value_or("a VM"));
+  } else if (layout.settings.handover) {
+    obstacle = "has an open handover to " + layout.settings.handover->destination_name;
+  } else if (layout.settings.is_read_only || layout.settings.is_importing) {
+    obstacle = layout.settings.is_importing ? "is being imported" : "is read-only";
+  } else if (layout.settings.snapshots.requested_id != 0) {
+    obstacle = "has a snapshot that is being created";
+  } else {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "cannot roll back volume {}: it {}", layout.name,
+                   obstacle);
+}
+
+// Every write of `session` is acknowledged before the volume admits a client again.
+Task<Result<uint64_t>> CompleteRollback(ClusterAccess cluster, RollbackSession& session,
+                                        Rollback rollback) {
+  const Result<uint64_t> size_bytes = co_await session.RestoreChangedBlocks();
+  if (!size_bytes) co_return size_bytes;
+  const std::string name = session.GetLayout().name;
+  const SettingsEditor finish = [&](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    if (settings.rollback && settings.rollback != rollback)
+      return Status(
+          MakeError(ErrorCode::kConflict, "another rollback of volume {} has begun", name));
+    settings.rollback.reset();
+    return Status();
+  };
+  const Result<VolumeLayout> finished = co_await UpdateSettingsIfChanged(cluster, name, finish);
+  if (!finished) co_return std::unexpected(finished.error());
+  co_return size_bytes;
+}
+
+Task<Result<VolumeInspection>> WaitUntilReleased(ClusterAccess cluster, std::string name) {
+  const Status waited = co_await WaitForReturningClient(cluster, name);
+  if (!waited) co_return std::unexpected(waited.error());
+  EventLoop& loop = cluster.stores.GetLoop();
+  for (const TimePoint deadline = loop.GetTime() + kRollbackDetachTimeout;;) {
+    Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
+    if (!inspection) co_return inspection;
+    const std::optional<std::string> owner = DescribeOwner(inspection->status);
+    if (!owner) co_return inspection;
+    if (loop.GetTime() >= deadline) {
+      co_return MakeError(
+          ErrorCode::kConflict,
+          "cannot roll back volume {}: it is attached by {}; stop that client first", name, *owner);
+    }
+    co_await Sleep(loop, kRollbackRetryDelay);
+  }
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> RollBackVolume(ClusterAccess cluster, std::string name,
+                                      std::string snapshot_name) {
+  const Result<VolumeInspection> inspection = co_await WaitUntilReleased(cluster, name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const VolumeLayout& layout = inspection->status.record.layout;
+  const Result<SnapshotRecord> snapshot = FindSnapshot(layout, snapshot_name);
+  if (!snapshot) co_return std::unexpected(snapshot.error());
+  Status status = CheckCanRollBack(inspection->status);
+  if (status) status = co_await CheckSnapshotIsReadable(cluster, name, *snapshot);
+  if (!status) co_return std::unexpected(status.error());
+  Rollback rollback{layout.settings.rollback ? layout.settings.rollback->id
+                                             : GenerateId(cluster.stores.GetLoop()),
+                    snapshot->id};
+  // The attach comes first, so that a client that wins a race with it keeps the volume.
+  RollbackSession session(cluster, layout, rollback, /*commits_version=*/true);
+  status = co_await session.WaitUntilIdle();
+  if (!status) co_return std::unexpected(status.error());
+  bool may_have_begun = false;
+  const SettingsEditor begin = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    Status allowed = session.GetStatus();
+    if (allowed) allowed = CheckCanRollBack(volume);
+    if (allowed && (volume.record.layout.volume_id != layout.volume_id ||
+                    !settings.snapshots.HasId(rollback.snapshot_id) ||
+                    settings.rollback.value_or(rollback).id != rollback.id)) {
+      allowed =
+          MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
+    }
+    may_have_begun |= allowed.has_value();
+    rollback.generation = volume.record.layout.generation + 1;
+    settings.rollback = rollback;
+    return allowed;
+  };
+  const Result<VolumeLayout> begun = co_await UpdateSettings(cluster, name, begin);
+  Result<uint64_t> size_bytes;
+  if (!begun) {
+    size_bytes = std::unexpected(begun.error());
+  } else {
+    session.UpdateLayout(*begun);
+    size_bytes = co_await CompleteRollback(cluster, session, rollback);
+  }
+  if (size_bytes || !may_have_begun) co_return size_bytes;
+  co_return MakeError(size_bytes.error().code,
+                      "{}; if `walbd volume info {}` shows the rollback, the volume admits no "
+                      "client until a controller or this command has finished it",
+                      size_bytes.error().message, name);
+}
+
+Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout) {
+  const Rollback rollback = layout.settings.rollback.value_or(Rollback());
+  WALBD_CHECK(rollback.id != 0);
+  // A restore of etcd may have brought back a rollback that has ended.
+  const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, layout.name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  layout = inspection->status.record.layout;
+  if (layout.settings.rollback != rollback) co_return Status();
+  RollbackSession session(cluster, layout, rollback, /*commits_version=*/false);
+  const Status attached = co_await session.WaitUntilIdle();
+  if (!attached) co_return attached;
+  // A quorum has promised under this layout, so no client has attached under a later one.
+  if (session.GetLayout().settings.rollback != rollback) co_return Status();
+  const Result<uint64_t> size_bytes = co_await CompleteRollback(cluster, session, rollback);
+  co_return size_bytes ? Status() : std::unexpected(size_bytes.error());
+}
+
+Task<Status> AbandonRollback(ClusterAccess cluster, std::string name) {
+  const SettingsEditor abandon = [](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    settings.rollback.reset();
+    return Status();
+  };
+  const Result<VolumeLayout> layout = co_await UpdateSettingsIfChanged(cluster, name, abandon);
+  co_return layout ? Status() : std::unexpected(layout.error());
+}
+
+}  // namespace walbd
