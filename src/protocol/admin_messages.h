@@ -115,8 +115,8 @@ struct GetStatusReply {
   bool is_device_write_only = false;           // It has a `device_fault`, and completes its writes.
   std::vector<uint64_t> witnessed_volume_ids;  // WitnessedHistory::volume_ids.
   std::optional<uint64_t> scrub_age_seconds;   // Since the end of its last scrub pass, if any.
-  // The share of time for which a shard's thread or its flusher worked, whichever is larger,
-  // averaged over minutes and over the shards.
+  // The share of time for which the busiest of its shards' loops and flushers worked, averaged over
+  // minutes.
   uint32_t recent_busy_per_mille = 0;
 
   static void VisitFields(auto& self, auto& visit) {

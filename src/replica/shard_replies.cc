@@ -16,7 +16,8 @@ GetStatusReply MergeShardReplies(const GetStatusRequest& /*request*/,
     AddShardStatistics(reply.statistics, merged.statistics);
     std::ranges::move(reply.replicas, std::back_inserter(merged.replicas));
     merged.recent_blocks_per_second += reply.recent_blocks_per_second;
-    merged.recent_busy_per_mille += reply.recent_busy_per_mille;
+    merged.recent_busy_per_mille =
+        std::max(merged.recent_busy_per_mille, reply.recent_busy_per_mille);
     // A device that hangs for one shard does not complete its writes.
     if (!reply.device_fault.empty() &&
         (merged.device_fault.empty() || !reply.is_device_write_only)) {
@@ -25,7 +26,6 @@ GetStatusReply MergeShardReplies(const GetStatusRequest& /*request*/,
     }
     if (merged.space_shortage.empty()) merged.space_shortage = std::move(reply.space_shortage);
   }
-  merged.recent_busy_per_mille /= replies.size();
   std::ranges::sort(merged.replicas, {}, &ReplicaStatus::replica_id);
   return merged;
 }
