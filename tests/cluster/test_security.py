@@ -207,7 +207,8 @@ def test_etcd_enforces_roles(cluster, directory):
                          (cluster.base_port + 1, cluster.directory / "gateway0")]:
         context = create_client_context(*([holder / "cert.pem", holder / "key.pem"]
                                           if holder else []))
-        with pytest.raises(ssl.SSLError, match="BAD_CERTIFICATE"):
+        # The alert depends on the Go version of etcd's build.
+        with pytest.raises(ssl.SSLError, match="BAD_CERTIFICATE|CERTIFICATE_REQUIRED|UNKNOWN_CA"):
             call_server(("127.0.0.1", port), context)
 
 
