@@ -105,6 +105,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [What the correctness fixes after release 0.2 cost](cost-of-fixes.md)
 - [The first runs on separate machines](separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Scaling with real data and load](scaling-with-data.md)
 - [The load generator](load-generator.md)
 
 ## Testing
