@@ -107,8 +107,24 @@ The connections and heartbeats are the same, but **the idle CPU time is not with
 bursts, which one thread handles in one wakeup. Each shard also has 2.5 timer wakeups a second: its heartbeats, the check for a pause, and the watchdog.
 
 `bench/fleet --nodes 600` was not run. Its journals of 8 MiB allow one shard, so it would show no change. With eight shards, its 64 gateway loops, which
-have three replicas on each store, would hold about 99,000 connections in place of 38,400 (computed). Moving a replica that has no data to the shard of
-its gateway's connection, at the first attach, would remove those.
+have three replicas on each store, would have held about 99,000 connections in place of 38,400.
+
+### Matching loops and shards
+
+Those connections disappear if a volume has the same index in its gateway and in its stores. Moving an empty replica to the shard of its first attach was not built: a
+gateway assigns its loops anew at each start, and an imported volume is not empty. So the index is the volume's id modulo 8. The table is from a model of the placement rules,
+with 40,000 volumes, 600 stores of eight shards, and 8 gateways of eight loops.
+
+| Rule | Connections | Replicas in a store's fullest shard, of a mean of 25 |
+|---|--:|--:|
+| One shard | 36,700, of at most 38,400 | |
+| The shard with the fewest replicas | 100,000 | 25.0 |
+| A random id decides | 37,800 | 32.4 |
+| A random id, unless its shard has a third more than another | 48,300 | 28.5 |
+| **The same, and the creation chooses the id whose three shards have the fewest** | 38,400 | 25.8 |
+
+Random ids alone would load the fullest shard 30% more in every cluster, to spare only dense gateways.
+A replica that the balancer has moved, or that a split has left in shard 0, can still cost a connection.
 
 ### Fewer, busier threads
 

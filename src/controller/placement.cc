@@ -7,6 +7,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/volume_affinity.h"
+
 namespace walbd {
 namespace {
 
@@ -142,6 +144,29 @@ Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
     usage_by_placed_replica_[members.back().replica_id] = usage;
   }
   return members;
+}
+
+uint64_t Placer::ChooseVolumeId(EventLoop& loop, std::span<const Member> members) {
+  const uint64_t random_id = GenerateId(loop);
+  std::vector<std::span<uint64_t>> shard_counts;
+  for (const Member& member : members) {
+    std::vector<uint64_t>& counts =
+        FindStore(member.store.store_id)->statistics.shard_replica_counts;
+    if (!counts.empty()) shard_counts.emplace_back(counts);
+  }
+  if (shard_counts.empty()) return random_id;
+  const auto get_rank = [&](uint64_t id) {
+    uint64_t replica_count = 0;
+    for (const auto& counts : shard_counts)
+      replica_count += counts[GetPreferredIndex(id, counts.size())];
+    return std::tuple(id == 0, replica_count, GetPreferredIndex(id, shard_counts.front().size()));
+  };
+  uint64_t best_id = random_id;
+  for (uint64_t mask = 1; mask < kAffinityCount; ++mask) {
+    if (get_rank(random_id ^ mask) < get_rank(best_id)) best_id = random_id ^ mask;
+  }
+  for (const auto& counts : shard_counts) ++counts[GetPreferredIndex(best_id, counts.size())];
+  return best_id;
 }
 
 void Placer::ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes) {

@@ -65,6 +65,9 @@ class Placer {
   // Returns voters with fresh replica ids. Fails with kUnavailable if too few nodes are candidates,
   // and with kNoSpace if too few have the space. A failure reserves nothing.
   Result<std::vector<Member>> PlaceReplicas(EventLoop& loop, const PlacementRequest& request);
+  // Returns a random id for a new volume on `members`, which PlaceReplicas returned. Its affinity
+  // (protocol/volume_affinity.h) names the shards of those stores that have the fewest replicas.
+  uint64_t ChooseVolumeId(EventLoop& loop, std::span<const Member> members);
   // Whether PlaceReplicas would find a store for the first replica.
   bool CanPlaceReplica(const PlacementRequest& request) const;
   // Gives back the space of `members`, which PlaceReplicas returned.

@@ -225,7 +225,8 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topol
     if (!members && !layout && layout.error().code != ErrorCode::kConflict) break;
     if (!members) co_return std::unexpected(members.error());
     VolumeRecord proposal;
-    proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members, spec.settings};
+    const uint64_t volume_id = placer.ChooseVolumeId(loop, *members);
+    proposal.layout = {volume_id, 1, spec.name, spec.size_bytes, *members, spec.settings};
     layout = co_await AttemptCreation(cluster, topology, placer, confirmer, std::move(proposal),
                                       may_retry);
     if (!layout) placer.ReleaseReplicas(*members, spec.size_bytes);

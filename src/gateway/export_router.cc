@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "metadata/access_policy.h"
+#include "protocol/volume_affinity.h"
 
 namespace walbd {
 namespace {
@@ -430,13 +431,20 @@ SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAcc
   return {};
 }
 
+size_t ExportRouter::SelectWorker(uint64_t volume_id) {
+  if (const auto reserved = reserved_worker_indexes_.extract(volume_id)) return reserved.mapped();
+  const auto min_count = std::ranges::min_element(route_counts_);
+  const size_t preferred_index = GetPreferredIndex(volume_id, workers_.size());
+  return HasRoomForPreference(route_counts_[preferred_index], *min_count)
+             ? preferred_index
+             : min_count - route_counts_.begin();
+}
+
 ExportRouter::Route& ExportRouter::AddRoute(const RouteKey& key, const VolumeLayout& layout) {
   const auto [position, is_new] = routes_.try_emplace(key);
   Route& route = position->second;
   if (is_new) {
-    const auto reserved = reserved_worker_indexes_.extract(layout.volume_id);
-    route.worker_index = reserved ? reserved.mapped()
-                                  : std::ranges::min_element(route_counts_) - route_counts_.begin();
+    route.worker_index = SelectWorker(layout.volume_id);
     ++route_counts_[route.worker_index];
   }
   route.layout = layout;

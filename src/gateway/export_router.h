@@ -24,9 +24,10 @@ namespace walbd {
 // Fails with kNotFound unless `expected_id` is 0 or the layout's.
 Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id);
 
-// Resolves volume names in the catalog and assigns each session to the worker that has the fewest.
-// A session stays with its worker while it has an export there. Only that worker's thread touches
-// the export, and only the router's thread touches the router.
+// Resolves volume names in the catalog and assigns each session to the worker that its volume
+// prefers (protocol/volume_affinity.h), or else to the one that has the fewest. A session stays
+// with its worker while it has an export there. Only that worker's thread touches the export, and
+// only the router's thread touches the router.
 //
 // Its ExportProvider functions serve clients that are not VMs. VmRegistry serves VMs.
 class ExportRouter final : public ExportProvider {
@@ -114,6 +115,7 @@ class ExportRouter final : public ExportProvider {
   // export.
   template <typename T>
   Task<T> CallExport(RouteKey key, Callback<Export&, Callback<T>> function);
+  size_t SelectWorker(uint64_t volume_id);
   Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);
   // Runs `function` on the worker's thread, with an export that is created if there is none.
   void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);

@@ -68,6 +68,8 @@ struct StoreStatistics {
   uint64_t extent_bytes = 0;
   uint64_t replica_overhead_bytes = 0;
   uint64_t released_bytes = 0;  // The part of their full size that suspect replicas do not reserve.
+  // Of the shards that take new replicas. Only a GetStatusReply of a store with shards has it.
+  std::vector<uint64_t> shard_replica_counts;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.capacity_bytes, self.reserved_bytes, self.allocated_bytes, self.journal_size_bytes,
@@ -83,6 +85,7 @@ struct StoreStatistics {
     visit(13, self.extent_bytes);
     visit(14, self.replica_overhead_bytes);
     visit(15, self.released_bytes);
+    visit(236, self.shard_replica_counts);
   }
 };
 

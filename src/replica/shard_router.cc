@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/authorization.h"
+#include "protocol/volume_affinity.h"
 #include "replica/access_control.h"
 #include "replica/shard_replies.h"
 
@@ -115,16 +116,26 @@ void ShardRouter::OnChangeAnswered(uint64_t replica_id, bool exists) {
   locations_.erase(location);
 }
 
+std::vector<uint64_t> ShardRouter::CountReplicasByShard() const {
+  std::vector<uint64_t> counts(std::min(thread_count_, shards_.size()));
+  for (size_t index = 0; index < counts.size(); ++index)
+    counts[index] = shards_[index].replica_count;
+  return counts;
+}
+
 uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
   // The new replica may have to take over the blocks of an earlier one. See ReplicaSeeder.
   const auto sibling = std::ranges::find_if(
       locations_, [volume_id](const auto& entry) { return entry.second.volume_id == volume_id; });
+  const std::vector<uint64_t> counts = CountReplicasByShard();
+  const size_t preferred_index = GetPreferredIndex(volume_id, counts.size());
+  const bool has_room = HasRoomForPreference(counts[preferred_index], std::ranges::min(counts));
   const auto get_rank = [&](uint8_t index) {
     const bool has_sibling = sibling != locations_.end() && sibling->second.shard_index == index;
     const bool is_busy =
         balancer_.GetUtilization(index, loop_.GetTime()) >= ShardBalancer::kMinSourceUtilization;
     return std::tuple(shards_[index].IsFull(), !has_sibling, index >= thread_count_, is_busy,
-                      shards_[index].replica_count);
+                      index != preferred_index || !has_room, shards_[index].replica_count);
   };
   uint8_t best_index = 0;
   for (size_t index = 1; index < shards_.size(); ++index) {
@@ -203,6 +214,7 @@ Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
   const Request& request = std::get<Request>(forwarded.message);
   typename Request::Reply merged = MergeShardReplies(request, std::move(replies));
   if constexpr (std::same_as<Request, GetStatusRequest>) {
+    merged.statistics.shard_replica_counts = CountReplicasByShard();
     for (const auto& [replica_id, move] : moves) {
       if (move->replica) AddMovingReplica(*move->replica, request, forwarded.peer, merged);
     }

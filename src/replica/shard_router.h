@@ -77,6 +77,8 @@ class ShardRouter {
 
   Task<> ClearRollbackOnceDurable();
   void RouteToReplica(uint64_t replica_id, ForwardedRequest request);
+  // Only of the shards that take new replicas.
+  std::vector<uint64_t> CountReplicasByShard() const;
   uint8_t SelectShard(uint64_t volume_id) const;
   void AddLocation(uint64_t replica_id, Location location);
   void OnChangeAnswered(uint64_t replica_id, bool exists);

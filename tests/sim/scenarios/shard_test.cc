@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "protocol/volume_affinity.h"
 #include "store/superblock.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -75,6 +76,21 @@ TEST_P(ShardTest, VolumesOnAllShardsKeepTheirWritesAcrossAPowerCut) {
 TEST_P(ShardTest, NewReplicasUseOneShardOfEachThread) {
   Scenario scenario(GetParam(), MakeShardedOptions(6, /*thread_count=*/2));
   EXPECT_THAT(ListUsedShards(scenario), testing::ElementsAre(0, 1));
+}
+
+TEST_P(ShardTest, NewReplicasAreOnTheirVolumesPreferredShardAndEvenlySpread) {
+  constexpr size_t kVolumeCount = 9;
+  Scenario scenario(GetParam(), MakeShardedOptions(kVolumeCount));
+  for (const size_t node : {kA, kB, kC}) {
+    std::vector<size_t> replica_counts(kShardCount);
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const uint64_t volume_id = scenario.GetLayout(scenario.GetVolume(index)).volume_id;
+      const uint8_t shard_index = LocateReplica(scenario, node, index);
+      EXPECT_EQ(shard_index, GetPreferredIndex(volume_id, kShardCount));
+      ++replica_counts[shard_index];
+    }
+    EXPECT_THAT(replica_counts, testing::Each(kVolumeCount / kShardCount));
+  }
 }
 
 TEST_P(ShardTest, StatusListsEachReplicaOnceDuringMoves) {

@@ -281,6 +281,18 @@ TEST_F(ExportTest, VolumesAreSpreadEvenlyOverWorkers) {
   EXPECT_EQ(worker_indexes, expected);
 }
 
+TEST_F(ExportTest, VolumeGetsItsPreferredWorkerUnlessThatHasFarMore) {
+  for (char name = 'a'; name <= 'h'; ++name) CreateVolume({name});  // With the ids 2 to 9.
+  std::vector<std::unique_ptr<TestClient>> clients;
+  for (const char* name : {"b", "a", "d", "f", "c"}) clients.push_back(Attach(name));
+  const std::map<std::string, size_t> expected = {{"b", 1}, {"a", 0}, {"d", 1}, {"f", 1}, {"c", 0}};
+  EXPECT_EQ(worker_indexes, expected);
+  clients.pop_back();
+  simulation.RunFor(10ms);
+  clients.push_back(Attach("h"));
+  EXPECT_EQ(worker_indexes["h"], 0);
+}
+
 TEST_F(ExportTest, AttachedVolumeAcceptsConnectionsWhileEtcdIsUnreachable) {
   CreateVolume("detached");
   const auto first = Attach();

@@ -153,9 +153,11 @@ TEST_F(SettingsTest, BandwidthDebtOutlastsTheSession) {
   EXPECT_LT(MeasureSeconds(*Attach(), {Command::kWrite, 0, kVolumeSize}, 1), 1);
   simulation.RunFor(100ms);
   ASSERT_EQ(disk.writer, nullptr);
-  CreateVolume("other");
-  const auto other_client = Attach("other");  // The next session of "disk" gets another worker.
+  const size_t first_worker_index = worker_indexes["disk"];
+  for (const char* name : {"unused", "other"}) CreateVolume(name);
+  const auto other_client = Attach("other");  // It prefers the same worker as "disk".
   EXPECT_GT(MeasureSeconds(*Attach(), kSmallRead, 1), 7);
+  EXPECT_NE(worker_indexes["disk"], first_worker_index);
 }
 
 }  // namespace
