@@ -187,38 +187,37 @@ TEST(SnapshotTest, FullStoreDelaysWritesAndNeverTheFlusherOrADeletion) {
 }
 
 TEST(SnapshotTest, FullStoreAdmitsADiscardOfHolesAndPreservedBlocks) {
-  // The sparse extents have more holes than the working space of a merge has blocks.
-  constexpr BlockRange kDenseBlocks{0, kExtentBlocks};
-  constexpr BlockRange kSparseBlocks{kExtentBlocks, 2 * kExtentBlocks};
-  SnapshotHarness harness(kSparseBlocks.GetEnd(),
+  SnapshotHarness harness(kExtentBlocks,
                           {.device_size = 136 * kMiB, .store = {.overcommit_ratio = 10}});
-  harness.Write(kDenseBlocks, 10000);
-  for (const uint64_t block : {kExtentBlocks + 5, 2 * kExtentBlocks + 5})
-    harness.Write({block, 1}, 1);
+  harness.Write({0, 2}, 10);
   harness.Mark(1);
-  for (const uint64_t block : {kExtentBlocks + 5, 2 * kExtentBlocks + 5})
-    harness.Write({block, 1}, 2);
+  harness.Write({1, 1}, 20);
   harness.Settle();
   // Another replica takes the spare extents.
   harness.CreateReplica(2, 64 * kExtentBlocks);
   ReplicaLog& other = harness.GetReplica(2);
   for (uint64_t block = 0;; block += kExtentBlocks) {
-    LogEntry entry = MakeWrite({block, 1}, 3);
+    LogEntry entry = MakeWrite({block, 1}, 30);
     AssignPosition(entry, other.GetLastPosition());
     if (!other.TryAdmit(entry)) break;
     other.Append(entry);
     other.Commit(entry.position.seq);
     harness.Flush(other);
   }
-  harness.Restart();  // No checksum page is in memory.
-  LogEntry discard{.kind = EntryKind::kZero, .blocks = kSparseBlocks};
-  AssignPosition(discard, harness.GetLog().GetLastPosition());
-  EXPECT_FALSE(harness.GetLog().TryAdmit(discard));
+  const auto is_admitted = [&harness](uint32_t first_block) {
+    LogEntry discard{.kind = EntryKind::kZero, .blocks = {first_block, 1000 - first_block}};
+    AssignPosition(discard, harness.GetLog().GetLastPosition());
+    return harness.GetLog().TryAdmit(discard);
+  };
+  EXPECT_FALSE(is_admitted(0));
+  ASSERT_TRUE(is_admitted(1));
+  harness.Commit({.kind = EntryKind::kZero, .blocks = {1, 999}});
   harness.Settle();
-  ASSERT_TRUE(harness.GetLog().TryAdmit(discard));
-  harness.Commit(discard);
-  harness.Settle();
-  EXPECT_THAT(harness.ReadSnapshot(1, {kExtentBlocks + 5, 1}).value(), ElementsAre(1));
+  harness.Restart();  // The checksum page is not in memory.
+  EXPECT_FALSE(is_admitted(1));
+  harness.simulation.RunFor(1s);
+  EXPECT_TRUE(is_admitted(1));
+  EXPECT_THAT(harness.ReadSnapshot(1, {0, 2}).value(), ElementsAre(10, 11));
   EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
 }
 
