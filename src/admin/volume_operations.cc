@@ -86,8 +86,8 @@ Task<> AcceptExistingVolume(ClusterAccess cluster, const CreateVolumeOperation& 
 Task<Result<VolumeLayout>> CreateOrAcceptVolume(ClusterAccess cluster,
                                                 const CreateVolumeOperation& operation,
                                                 VolumeSpec spec) {
-  Task<Result<VolumeLayout>> creation = operation.queue != nullptr
-                                            ? operation.queue->CreateVolume(spec)
+  Task<Result<VolumeLayout>> creation = operation.creator != nullptr
+                                            ? operation.creator->CreateVolume(spec)
                                             : CreateVolume(cluster, spec);
   Result<VolumeLayout> layout = co_await std::move(creation);
   co_await AcceptExistingVolume(cluster, operation, spec, layout);

@@ -14,7 +14,7 @@
 #include "admin/settings_change.h"
 #include "controller/admin.h"
 #include "controller/clone_admin.h"
-#include "controller/creation_queue.h"
+#include "controller/volume_creator.h"
 
 namespace walbd {
 
@@ -25,7 +25,7 @@ struct CreateVolumeOperation {
   bool is_importing = false;  // No gateway exports it until that setting is cleared.
   // Succeeds if the volume exists with this size and with the settings that `settings` names.
   bool allows_existing = false;
-  CreationQueue* queue = nullptr;  // Optional.
+  VolumeCreator* creator = nullptr;  // Optional.
   // Makes the volume a clone. `size_bytes` is then 0 for the snapshot's size, or at least that.
   std::optional<CloneSource> source;
 };

@@ -50,7 +50,7 @@ class ThreadedApiService final : public ApiService {
         etcd_(std::move(etcd)),
         metadata_(*etcd_),
         stores_(*loop_, cluster_id),
-        creations_({*etcd_, stores_, layout_key_}),
+        creator_({metadata_, stores_, layout_key_}),
         status_cache_({*etcd_, stores_, layout_key_}),
         server_(*loop_, kApiClientRoles,
                 std::bind_front(&ThreadedApiService::HandleRequest, this)) {}
@@ -95,7 +95,7 @@ class ThreadedApiService final : public ApiService {
     if (!admitted) co_return MakeErrorResponse(admitted.error());
     const Call call{std::move(*valid_request),
                     {metadata_, stores_, layout_key_, &client},
-                    creations_,
+                    creator_,
                     status_cache_};
     const Result<Json> result = co_await handlers_.at(call.request.operation_id)(call);
     if (!result) co_return MakeErrorResponse(result.error());
@@ -112,7 +112,7 @@ class ThreadedApiService final : public ApiService {
   std::unique_ptr<KeyValueStore> etcd_;
   BatchingStore metadata_;
   StoreClient stores_;
-  CreationQueue creations_;
+  VolumeCreator creator_;
   StatusCache status_cache_;
   HttpServer server_;
   std::thread thread_;

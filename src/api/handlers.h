@@ -29,7 +29,7 @@ struct Call {
 
   ValidRequest request;
   ClusterAccess cluster;  // Its requester is the client.
-  CreationQueue& creations;
+  VolumeCreator& creator;
   StatusCache& status_cache;
 };
 

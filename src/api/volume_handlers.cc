@@ -104,7 +104,7 @@ Task<Result<Json>> PutVolume(const Call& call) {
                                         .size_bytes = call.request.body.at("size_bytes"),
                                         .settings = ReadSettings(call.request.body),
                                         .allows_existing = true,
-                                        .queue = &call.creations};
+                                        .creator = &call.creator};
   const Result<VolumeLayout> layout = co_await ExecuteOperation(call.cluster, operation);
   co_return FormatResult(layout, FormatActiveVolume);
 }

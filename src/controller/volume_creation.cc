@@ -78,22 +78,6 @@ Task<Placer> CreatePlacer(StoreClient& client, const Topology& topology,
   co_return Placer(topology, survey);
 }
 
-// Whether the volume fits, and concurrent creations that do not see each other's choices could fill
-// a store, or leave the free space on fewer than three nodes.
-bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSpec& spec) {
-  const auto has_room_for = [&](uint64_t volume_count) {
-    std::set<size_t> node_indexes;
-    for (const auto& [store_id, location] : topology.GetStores()) {
-      if (location.MatchesClass(spec.settings.device_class) &&
-          placer.GetFreeBytes(store_id).value_or(0) / volume_count >= spec.size_bytes) {
-        node_indexes.insert(location.node_index);
-      }
-    }
-    return node_indexes.size() >= kReplicaCount;
-  };
-  return has_room_for(1) && !has_room_for(kUnlockedCreationCount);
-}
-
 // The lock only improves placement, so a creation proceeds without it after an error or a timeout.
 // Returns the lease to revoke.
 Task<std::optional<LeaseId>> AcquireCreationLock(KeyValueStore& metadata) {
@@ -210,6 +194,22 @@ Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, const Topology
   co_return std::move(active_record->layout);
 }
 
+}  // namespace
+
+bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSpec& spec) {
+  const auto has_room_for = [&](uint64_t volume_count) {
+    std::set<size_t> node_indexes;
+    for (const auto& [store_id, location] : topology.GetStores()) {
+      if (location.MatchesClass(spec.settings.device_class) &&
+          placer.GetFreeBytes(store_id).value_or(0) / volume_count >= spec.size_bytes) {
+        node_indexes.insert(location.node_index);
+      }
+    }
+    return node_indexes.size() >= kReplicaCount;
+  };
+  return has_room_for(1) && !has_room_for(kUnlockedCreationCount);
+}
+
 Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topology& topology,
                                               Placer& placer, ParentConfirmer& confirmer,
                                               const VolumeSpec& spec) {
@@ -233,8 +233,6 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topol
   }
   co_return layout;
 }
-
-}  // namespace
 
 Status VolumeSpec::Validate() const {
   if (Status valid = ValidateName("volume", name); !valid) return valid;
@@ -290,8 +288,7 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   std::optional<LeaseId> lock_lease_id;
-  if (!specs.empty() &&
-      IsNearlyFull(*topology, placer, std::ranges::max(specs, {}, &VolumeSpec::size_bytes))) {
+  if (specs.size() == 1 && IsNearlyFull(*topology, placer, specs.front())) {
     lock_lease_id = co_await AcquireCreationLock(cluster.metadata);
     placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   }

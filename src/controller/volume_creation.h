@@ -1,9 +1,17 @@
 #pragma once
 
 #include "controller/admin.h"
+#include "controller/placement.h"
 #include "metadata/records.h"
 
 namespace walbd {
+
+// Whether the volume fits, and concurrent creations that do not see each other's choices could fill
+// a store, or leave the free space on fewer than three nodes.
+bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSpec& spec);
+// CreateVolume with a survey that concurrent creations share. The arguments outlive the task.
+Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topology& topology,
+                                              Placer& placer, const VolumeSpec& spec);
 
 // Removes the record of a volume in state kCreating, by compare-and-swap, and then makes one
 // attempt to delete its replicas.

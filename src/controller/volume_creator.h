@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "controller/admin.h"
+#include "controller/placement.h"
+
+namespace walbd {
+
+// Creates volumes for a server. The creations of one second share a survey of the stores, and see
+// each other's placement (journal/rest-api.md).
+class VolumeCreator {
+ public:
+  // `cluster.metadata` should be a BatchingStore.
+  explicit VolumeCreator(ClusterAccess cluster)
+      : cluster_(cluster), surveyed_(cluster.stores.GetLoop()) {}
+
+  // Like CreateVolume of controller/admin.h. Only a fresh survey makes it fail for lack of stores.
+  Task<Result<VolumeLayout>> CreateVolume(VolumeSpec spec);
+
+ private:
+  struct SharedSurvey {
+    Topology topology;
+    Placer placer;
+  };
+
+  Task<> RefreshSurvey();
+
+  ClusterAccess cluster_;
+  Result<std::shared_ptr<SharedSurvey>> survey_;  // A creation keeps the one that it began with.
+  TimePoint expiry_time_;
+  Condition surveyed_;
+  TaskGroup refresh_task_;
+};
+
+}  // namespace walbd
