@@ -67,6 +67,9 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 
 - [Noticing that etcd has gone back](catalog-epoch.md)
 - [One library of administrative operations](admin-operations.md)
+- [The contract for programs, and the REST API](rest-api.md)
+- [A block device on a host](host-devices.md)
+- [The CSI driver](csi-driver.md)
 - [Rebuilding volume records from the stores](catalog-rebuild.md)
 - [A restore of etcd can give a layout two successors](layout-forks.md)
 - [A change of settings starts no epoch](settings-and-membership.md)

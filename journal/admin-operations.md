@@ -30,4 +30,4 @@ a confirmation takes the result of a query, such as `FindLayouts` or `PlanForced
 - The copy of an image, and the completion or deletion of an interrupted import. Only its creation is an operation.
 - The temporary volumes of `walbd bench`, which are not audited.
 
-Some messages name the command line's options, and a failure has no stable name or exit status of its own yet.
+Some messages name the command line's options. [The contract for programs](rest-api.md) has since given each `ErrorCode` a name and an exit status.

@@ -77,8 +77,10 @@ test_packages=(
   openssl
   ovmf
   prometheus
+  python3-grpcio
   python3-jsonschema
   python3-libnbd
+  python3-protobuf
   python3-pytest
   python3-pytest-xdist
   python3-tomli-w

@@ -96,10 +96,11 @@ class ApiBenchmark:
                 print(name, await self.send_requests(itertools.islice(requests, count),
                                                      connection_count), flush=True)
         for _ in range(RUN_COUNT):
-            for name, requests, rate in [("no requests", self.reads, 0), ("reads", self.reads, 1000),
+            for name, requests, rate in [("nothing", self.reads, 0), ("reads", self.reads, 1000),
                                          ("creations", self.creations, 100),
                                          ("creations", self.creations, 1000)]:
-                print(f"writes beside {name}", await self.measure_writes(requests, rate), flush=True)
+                print(f"writes beside {name}", await self.measure_writes(requests, rate),
+                      flush=True)
 
 
 def run_benchmark() -> int:

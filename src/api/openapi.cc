@@ -23,7 +23,9 @@ const json& GetDocument() {
   return kDocument;
 }
 
+// `object` is a part of the document.
 const json& ResolveReference(const json& object) {
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the document is never destroyed.
   if (!object.contains("$ref")) return object;
   return GetDocument().at(json::json_pointer(object.at("$ref").get<std::string>().substr(1)));
 }

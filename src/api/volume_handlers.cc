@@ -29,6 +29,23 @@ SettingsChange ReadSettings(const nlohmann::json& body) {
   return change;
 }
 
+std::optional<CloneSource> ReadSource(const nlohmann::json& body) {
+  if (!body.contains("source")) return std::nullopt;
+  return CloneSource{body.at("source").at("volume"), body.at("source").at("snapshot")};
+}
+
+Json FormatParent(const CloneSettings& clone) {
+  if (!clone.HasParent()) return nullptr;
+  const Ancestor& parent = clone.ancestors.front();
+  return {{"volume", parent.volume_name}, {"snapshot_id", FormatId(parent.snapshot_id)}};
+}
+
+std::string_view GetStateName(const VolumeRecord& record) {
+  if (record.state != VolumeState::kActive) return GetVolumeStateName(record.state);
+  if (record.layout.settings.is_importing) return "importing";
+  return record.layout.settings.rollback ? "rolling_back" : "active";
+}
+
 Result<std::optional<uint64_t>> ReadVolumeId(const nlohmann::json& object) {
   if (!object.contains("id")) return std::nullopt;
   return ParseClusterId(object.at("id"));
@@ -67,7 +84,9 @@ Task<Result<Json>> ListVolumes(const Call& call) {
   if (valid && parameters.contains("label")) valid = filter.AddConditions(call.GetName("label"));
   if (!valid) co_return std::unexpected(valid.error());
   const size_t page_size = call.GetPageSize();
-  const uint32_t read_count = filter.IsEmpty() ? page_size + 1 : kScanRecordCount;
+  const std::optional<std::string> snapshot_name =
+      FindField<std::string>(parameters, "snapshot_name");
+  const uint32_t read_count = filter.IsEmpty() && !snapshot_name ? page_size + 1 : kScanRecordCount;
   Catalog catalog(call.cluster.metadata);
   Json volumes = Json::array();
   while (true) {
@@ -77,6 +96,8 @@ Task<Result<Json>> ListVolumes(const Call& call) {
     for (const VolumeRecord& record : *records) {
       if (volumes.size() == page_size) co_return FormatVolumePage(std::move(volumes), after_name);
       after_name = record.layout.name;
+      const SnapshotSettings& snapshots = record.layout.settings.snapshots;
+      if (snapshot_name && snapshots.FindByName(*snapshot_name) == nullptr) continue;
       if (filter.Matches(record.layout.settings.labels)) volumes.push_back(FormatVolume(record));
     }
     if (records->size() < read_count) co_return FormatVolumePage(std::move(volumes), nullptr);
@@ -100,11 +121,13 @@ Task<Result<Json>> GetHealth(const Call& call) {
 }
 
 Task<Result<Json>> PutVolume(const Call& call) {
-  const CreateVolumeOperation operation{.name = call.GetName("volume"),
-                                        .size_bytes = call.request.body.at("size_bytes"),
-                                        .settings = ReadSettings(call.request.body),
-                                        .allows_existing = true,
-                                        .creator = &call.creator};
+  const CreateVolumeOperation operation{
+      .name = call.GetName("volume"),
+      .size_bytes = call.request.body.value("size_bytes", uint64_t{0}),
+      .settings = ReadSettings(call.request.body),
+      .allows_existing = true,
+      .creator = &call.creator,
+      .source = ReadSource(call.request.body)};
   const Result<VolumeLayout> layout = co_await ExecuteOperation(call.cluster, operation);
   co_return FormatResult(layout, FormatActiveVolume);
 }
@@ -149,6 +172,19 @@ Task<Result<Json>> PostRename(const Call& call) {
   co_return FormatResult(layout, FormatActiveVolume);
 }
 
+Task<Result<Json>> PostFlatten(const Call& call) {
+  const FlattenVolumeOperation operation{call.GetName("volume")};
+  const Result<VolumeLayout> layout = co_await ExecuteOperation(call.cluster, operation);
+  co_return FormatResult(layout, FormatActiveVolume);
+}
+
+Task<Result<Json>> PostRollback(const Call& call) {
+  const RollBackVolumeOperation operation{call.GetName("volume"), call.request.body.at("snapshot")};
+  const Result<uint64_t> restored_bytes = co_await ExecuteOperation(call.cluster, operation);
+  if (!restored_bytes) co_return std::unexpected(restored_bytes.error());
+  co_return co_await GetVolume(call);
+}
+
 Task<Result<Json>> GetLimits(const Call& call) {
   const Result<VolumeRecord> record = co_await ReadRecord(call);
   if (!record) co_return std::unexpected(record.error());
@@ -180,23 +216,29 @@ Json FormatVolume(const VolumeRecord& record) {
   const VolumeLayout& layout = record.layout;
   Json labels = Json::object();
   for (const Label& label : layout.settings.labels) labels[label.key] = label.value;
-  const bool is_importing = layout.settings.is_importing && record.state == VolumeState::kActive;
+  Json snapshot_names = Json::array();
+  for (const SnapshotRecord& snapshot : layout.settings.snapshots.records)
+    snapshot_names.push_back(snapshot.name);
   return {{"name", layout.name},
           {"id", FormatId(layout.volume_id)},
-          {"state", is_importing ? "importing" : GetVolumeStateName(record.state)},
+          {"state", GetStateName(record)},
           {"size_bytes", layout.size_bytes},
           {"read_only", layout.settings.is_read_only},
           {"device_class", layout.settings.device_class},
           {"labels", std::move(labels)},
           {"limits", FormatLimits(layout)},
-          {"granted_gateways", layout.settings.granted_gateways}};
+          {"granted_gateways", layout.settings.granted_gateways},
+          {"snapshot_names", std::move(snapshot_names)},
+          {"parent", FormatParent(layout.settings.clone)}};
 }
 
 HandlerTable ListVolumeHandlers() {
-  return {
-      {"listVolumes", ListVolumes},   {"getVolume", GetVolume},       {"createVolume", PutVolume},
-      {"updateVolume", PatchVolume},  {"deleteVolume", RemoveVolume}, {"renameVolume", PostRename},
-      {"getVolumeHealth", GetHealth}, {"getLimits", GetLimits},       {"setLimits", PutLimits}};
+  return {{"listVolumes", ListVolumes},   {"getVolume", GetVolume},
+          {"createVolume", PutVolume},    {"updateVolume", PatchVolume},
+          {"deleteVolume", RemoveVolume}, {"renameVolume", PostRename},
+          {"flattenVolume", PostFlatten}, {"rollBackVolume", PostRollback},
+          {"getVolumeHealth", GetHealth}, {"getLimits", GetLimits},
+          {"setLimits", PutLimits}};
 }
 
 }  // namespace walbd::api

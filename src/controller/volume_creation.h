@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/admin.h"
+#include "controller/clone_admin.h"
 #include "controller/placement.h"
 #include "metadata/records.h"
 
@@ -11,7 +12,8 @@ namespace walbd {
 bool IsNearlyFull(const Topology& topology, const Placer& placer, const VolumeSpec& spec);
 // CreateVolume with a survey that concurrent creations share. The arguments outlive the task.
 Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topology& topology,
-                                              Placer& placer, const VolumeSpec& spec);
+                                              Placer& placer, ParentConfirmer& confirmer,
+                                              const VolumeSpec& spec);
 
 // Removes the record of a volume in state kCreating, by compare-and-swap, and then makes one
 // attempt to delete its replicas.

@@ -19,8 +19,8 @@ Task<Result<VolumeLayout>> VolumeCreator::CreateVolume(VolumeSpec spec) {
   if (!survey_) co_return std::unexpected(survey_.error());
   const std::shared_ptr<SharedSurvey> survey = *survey_;
   if (!IsNearlyFull(survey->topology, survey->placer, spec)) {
-    Result<VolumeLayout> layout =
-        co_await CreatePlacedVolume(cluster_, survey->topology, survey->placer, spec);
+    Result<VolumeLayout> layout = co_await CreatePlacedVolume(
+        cluster_, survey->topology, survey->placer, survey->confirmer, spec);
     if (layout || (layout.error().code != ErrorCode::kNoSpace &&
                    layout.error().code != ErrorCode::kUnavailable))
       co_return layout;
@@ -34,8 +34,7 @@ Task<> VolumeCreator::RefreshSurvey() {
   if (topology) {
     SurveyRequests requests = RequestStatistics(*topology);
     const Survey survey = co_await SurveyStores(cluster_.stores, *topology, std::move(requests));
-    Placer placer(*topology, survey);
-    survey_ = std::make_shared<SharedSurvey>(std::move(*topology), std::move(placer));
+    survey_ = std::make_shared<SharedSurvey>(cluster_, std::move(*topology), survey);
     expiry_time_ = cluster_.stores.GetLoop().GetTime() + kSharedSurveyLifetime;
   } else {
     survey_ = std::unexpected(topology.error());

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "controller/admin.h"
+#include "controller/clone_admin.h"
 #include "controller/placement.h"
 
 namespace walbd {
@@ -20,8 +21,12 @@ class VolumeCreator {
 
  private:
   struct SharedSurvey {
+    SharedSurvey(ClusterAccess cluster, Topology surveyed_topology, const Survey& survey)
+        : topology(std::move(surveyed_topology)), placer(topology, survey), confirmer(cluster) {}
+
     Topology topology;
     Placer placer;
+    ParentConfirmer confirmer;
   };
 
   Task<> RefreshSurvey();

@@ -5,13 +5,13 @@
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <functional>
 #include <memory>
 
 #include "base/check.h"
-#include "gateway/export_name.h"
 #include "gateway/nbd/protocol.h"
 
 namespace walbd::host_device {
@@ -111,7 +111,7 @@ Result<KernelDevice> KernelDevice::Create(const std::string& export_name,
         AddSocket(message, connection.socket);
       });
   if (!index) return std::unexpected(index.error());
-  const KernelDevice device{*index, export_name};
+  KernelDevice device{*index, export_name};
   if (!device.Exists()) {
     std::ignore = device.Disconnect();
     return MakeError(ErrorCode::kUnsupported, "{} is missing; mapping needs Linux 5.14 or later",
@@ -122,16 +122,23 @@ Result<KernelDevice> KernelDevice::Create(const std::string& export_name,
   return device;
 }
 
-std::optional<KernelDevice> KernelDevice::Find(const std::string& volume_name) {
+std::vector<KernelDevice> KernelDevice::List() {
+  std::vector<KernelDevice> devices;
   for (const auto& entry : std::filesystem::directory_iterator("/sys/block")) {
     const std::string name = entry.path().filename();
     uint32_t index = 0;
     if (!name.starts_with("nbd") || !absl::SimpleAtoi(name.substr(3), &index)) continue;
     const std::string backend = ReadAttribute(index, "backend");
     if (!backend.starts_with(kBackendPrefix)) continue;
-    const std::string export_name = backend.substr(kBackendPrefix.size());
-    const Result<ExportName> parsed = ExportName::Parse(export_name);
-    if (parsed && parsed->volume_name == volume_name) return KernelDevice{index, export_name};
+    devices.push_back({index, backend.substr(kBackendPrefix.size())});
+  }
+  std::ranges::sort(devices, {}, &KernelDevice::index);
+  return devices;
+}
+
+std::optional<KernelDevice> KernelDevice::Find(const std::string& volume_name) {
+  for (const KernelDevice& device : List()) {
+    if (device.ParseExportName().volume_name == volume_name) return device;
   }
   return std::nullopt;
 }

@@ -6,8 +6,10 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
+#include "gateway/export_name.h"
 #include "host_device/nbd_handshake.h"
 
 namespace walbd::host_device {
@@ -17,10 +19,14 @@ struct KernelDevice {
   // connection. `sector_bytes` is 512 or 4096.
   static Result<KernelDevice> Create(const std::string& export_name,
                                      const NbdConnection& connection, uint32_t sector_bytes);
-  // Returns the device that Create made for any export of the volume.
+  // Both return devices that Create has made.
+  static std::vector<KernelDevice> List();
   static std::optional<KernelDevice> Find(const std::string& volume_name);
 
   std::string GetPath() const;
+  ExportName ParseExportName() const {
+    return ExportName::Parse(export_name).value_or(ExportName());
+  }
   // False once it has been disconnected and closed.
   bool Exists() const;
   uint64_t ReadSize() const;

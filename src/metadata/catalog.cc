@@ -240,7 +240,7 @@ Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
   co_return records;
 }
 
-Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumesAfter(std::string after_name,
+Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumesAfter(const std::string& after_name,
                                                                   uint32_t max_count) {
   std::string begin_key =
       after_name.empty() ? keys::kVolumePrefix : keys::GetVolumeKey(after_name) + '\0';

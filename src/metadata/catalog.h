@@ -70,7 +70,7 @@ class Catalog {
   Task<Result<std::vector<VolumeRecord>>> ListVolumes();
   // Returns up to `max_count` records in the order of their keys, which is not that of their names.
   // They follow the key of `after_name`, unless that is empty.
-  Task<Result<std::vector<VolumeRecord>>> ListVolumesAfter(std::string after_name,
+  Task<Result<std::vector<VolumeRecord>>> ListVolumesAfter(const std::string& after_name,
                                                            uint32_t max_count);
   Task<Result<std::vector<Registered<NodeRecord>>>> ListNodes();
   Task<Result<std::vector<Registered<GatewayRecord>>>> ListGateways();

@@ -64,7 +64,20 @@ def test_every_documented_operation_works_and_can_be_repeated(cluster):
     assert api.call("PUT", "/volumes/vm/snapshots/first")["id"] == snapshot_id
     assert api.call("GET", "/volumes/vm/snapshots/first")["ready"]
     assert len(api.call("GET", "/volumes/vm/snapshots")["snapshots"]) == 1
+    with connect(attachment["nbd_uris"][0]) as handle:
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
     call_twice(api, "DELETE", "/volumes/vm/attachments/job")
+    call_twice(api, "POST", "/volumes/vm/rollback", {"snapshot": "first"})
+    clone = call_twice(api, "PUT", "/volumes/clone", {
+        "source": {"volume": "vm", "snapshot": "first"}})
+    assert clone["parent"] == {"volume": "vm", "snapshot_id": snapshot_id}
+    assert list_names(api, "volumes", "snapshot_name=first") == [["vm"]]
+    assert api.get_failure("DELETE", "/volumes/vm/snapshots/first") == (409, "conflict")
+    assert call_twice(api, "POST", "/volumes/clone/flatten") == clone | {"parent": None}
+    for name in ("vm", "clone"):
+        with connect(cluster.run("volume", "uri", name).stdout.strip()) as handle:
+            assert handle.pread(1, 0) == b"a"
+    api.call("DELETE", "/volumes/clone")
     call_twice(api, "DELETE", "/volumes/vm/snapshots/first")
 
     grant = call_twice(api, "PUT", "/volumes/vm/grants/gateway0")

@@ -113,8 +113,8 @@ def test_malformed_and_oversized_requests_are_refused_before_their_end(cluster):
                      {"sise": 1}, {"labels": {"a": 1}}, {"labels": {"a b": ""}},
                      {"limits": {"iops_burst": 5}}, {"device_class": "a b"}])]:
         assert api.get_failure("PUT", "/volumes/vm", body) == (400, "invalid_argument"), body
-    for path in ["/", "/%", "/a%2Fb", "/%00", "/%ff", "/vm?unknown=1", "/vm?volume=a", "/vm?force=1",
-                 "/vm?id=xyz", "/vm?force=true&force=false"]:
+    for path in ["/", "/%", "/a%2Fb", "/%00", "/%ff", "/vm?unknown=1", "/vm?volume=a",
+                 "/vm?force=1", "/vm?id=xyz", "/vm?force=true&force=false"]:
         assert api.get_failure("DELETE", "/volumes" + path) == (400, "invalid_argument"), path
     for query in ["page_size=0", "page_size=1001", "page_size=a", "page_token=/", "label=a%20b"]:
         assert api.get_failure("GET", "/volumes?" + query) == (400, "invalid_argument"), query

@@ -1,7 +1,4 @@
-"""`volume map` and `unmap`, with ext4 on the kernel's NBD driver. The guest is the host.
-
-gateway0 runs in the guest. It reaches the rest of the cluster through QEMU's user network.
-"""
+"""`volume map` and `unmap`, with ext4 on the NBD driver of a guest's kernel."""
 
 import contextlib
 import hashlib
@@ -10,9 +7,8 @@ import time
 
 import pytest
 
-from harness.cluster import MIB, NODES
-from harness.guest import KERNEL_DIRECTORY, Guest, build_initramfs
-from harness.processes import run_command
+from harness.cluster import MIB
+from harness.host_guest import HostGuest
 from harness.volume import connect
 
 # Longer than two of the kernel's timeouts, after which it resends or would fail a request.
@@ -26,42 +22,12 @@ def file_system():
 
 
 @pytest.fixture
-def host(new_cluster, executable, directory, resources):
-    cluster = new_cluster
-    cluster.configure(gateways=2, encrypt_local=True)
-    cluster.start("etcd0", "controller0", *NODES, "gateway1")
-    cluster.run("volume", "create", "volume0", "--size=64M")
-    walbd = directory / "walbd"
-    run_command("strip", "-o", walbd, executable)
-    modules = [str(next(KERNEL_DIRECTORY.rglob(f"{name}.ko")))
-               for name in ("nbd", "failover", "net_failover", "virtio_net")]
-    files = [*cluster.directory.glob("*.pem"), cluster.get_config_path(),
-             cluster.directory / "gateway0"]
-    initramfs = build_initramfs(directory, [str(walbd), "mkfs.ext4", "e2fsck", "resize2fs"],
-                                [*modules, *map(str, files)])
-    guest = resources.enter_context(contextlib.closing(Guest(directory, initramfs, [
-        "-cpu", "max", "-m", "1G", "-nic", "user,model=virtio-net-pci"])))
-    guest.wait_for_boot()
-    ports = " ".join(str(cluster.base_port + offset) for offset in (0, 4, 5, 6))
-    guest.run(f"""
-        mkdir -p /run
-        for module in {" ".join(modules)}; do insmod $module; done
-        ip link set lo up
-        ip link set eth0 up
-        ip address add 10.0.2.15/24 dev eth0
-        for port in {ports}; do nc -ll -p $port -e nc 10.0.2.2 $port >/dev/null 2>&1 & done
-        printf '#!/bin/sh\\nexec {walbd} -c "${{CONFIG:-{cluster.get_config_path()}}}" "$@"' \\
-            >/bin/walbd
-        chmod +x /bin/walbd""")
-    start_gateway(cluster, guest)
-    return guest
-
-
-def start_gateway(cluster, host):
-    host.run(f"""
-        CONFIG={cluster.get_config_path("gateway0")} walbd gateway >/tmp/gateway.log 2>&1 &
-        echo $! >/tmp/gateway.pid
-        until grep -qs 'is ready' /tmp/gateway.log; do kill -0 $!; sleep 0.1; done""")
+def host(new_cluster, directory, resources):
+    host = resources.enter_context(contextlib.closing(
+        HostGuest(new_cluster, directory, ["mkfs.ext4", "e2fsck", "resize2fs"])))
+    host.set_up()
+    new_cluster.run("volume", "create", "volume0", "--size=64M")
+    return host
 
 
 def list_attachments(cluster):
@@ -99,8 +65,8 @@ def test_file_system_survives_faults_and_grows(host, new_cluster):
     wait_for_writes()
     cluster.pause("node0", "node1")
     time.sleep(OUTAGE_SECONDS)
-    host.run("kill -9 $(cat /tmp/gateway.pid); rm /tmp/gateway.log")  # With requests in flight.
-    start_gateway(cluster, host)
+    host.kill_gateway()  # With requests in flight.
+    host.start_gateway()
     cluster.resume("node0", "node1")
     wait_for_writes()
     cluster.run("volume", "resize", "volume0", "--size=128M")

@@ -21,7 +21,7 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);
 // `export-doubtful` and `accept-doubtful`.
 void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume);
 void AddMoveCommand(CommandLine& command_line, CLI::App& volume);
-// `map` and `unmap`.
+// `map`, `unmap` and `list-mapped`.
 void AddMapCommands(CommandLine& command_line, CLI::App& volume);
 void AddFlattenAndRollbackCommands(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.

@@ -1,4 +1,4 @@
-// `walbd volume map` and `unmap`.
+// `walbd volume map`, `unmap` and `list-mapped`.
 
 #include <fcntl.h>
 #include <systemd/sd-daemon.h>
@@ -9,6 +9,7 @@
 
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
+#include "cli/text_table.h"
 #include "cli/volume/commands.h"
 #include "config/files.h"
 #include "host_device/device_keeper.h"
@@ -128,7 +129,7 @@ Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arg
 Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
                      const VolumeStatus& volume) {
   const std::string& name = volume.record.layout.name;
-  const ExportName export_name = ExportName::Parse(device.export_name).value_or(ExportName());
+  const ExportName export_name = device.ParseExportName();
   if (device.export_name != target.address.export_name) {
     return MakeError(ErrorCode::kConflict,
                      "{} already has the export {}; run `walbd volume unmap {}` first",
@@ -244,6 +245,24 @@ Status RunUnmap(const Config& config, const MapArguments& arguments) {
   return {};
 }
 
+Status ListMappedVolumes() {
+  Json elements = Json::array();
+  std::vector<TableRow> rows{{"DEVICE", "VOLUME", "SIZE", "ACCESS", "ATTACHMENT"}};
+  for (const KernelDevice& device : KernelDevice::List()) {
+    const ExportName name = device.ParseExportName();
+    const uint64_t size_bytes = device.ReadSize();
+    elements.push_back({{"device", device.GetPath()},
+                        {"name", name.volume_name},
+                        {"size_bytes", size_bytes},
+                        {"read_only", name.IsReadOnly()},
+                        {"attachment", name.attachment_name}});
+    rows.push_back({device.GetPath(), name.volume_name, FormatSize(size_bytes),
+                    name.IsReadOnly() ? "read-only" : "writable", name.attachment_name});
+  }
+  PrintResult(elements, FormatTable(rows));
+  return {};
+}
+
 }  // namespace
 
 void AddMapCommands(CommandLine& command_line, CLI::App& volume) {
@@ -254,6 +273,8 @@ void AddMapCommands(CommandLine& command_line, CLI::App& volume) {
       map, [arguments](const Config& config) { return RunMap(config, *arguments); });
   command_line.SetConfiguredAction(
       unmap, [arguments](const Config& config) { return RunUnmap(config, *arguments); });
+  command_line.SetAction(*volume.add_subcommand("list-mapped", "List this host's block devices"),
+                         ListMappedVolumes);
   for (CLI::App* command : {&map, &unmap}) AddVolumeName(*command, arguments->name);
   map.add_option("--gateway", arguments->gateway_name,
                  "This host's gateway (default: the configuration's own)")

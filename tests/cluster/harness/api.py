@@ -8,7 +8,7 @@ import ssl
 from pathlib import Path
 from typing import Any
 
-import jsonschema  # type: ignore[import]
+import jsonschema
 
 from .cluster import Cluster, Json
 from .processes import TIMEOUT_SECONDS

@@ -1,0 +1,197 @@
+"""The CSI driver. journal/csi-driver.md has the runs with csi-sanity and a kubelet."""
+
+import contextlib
+import json
+
+import nbd
+import pytest
+
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.csi import (BLOCK, DRIVER_DIRECTORY, FILE_SYSTEM, GUEST_PATHS, GUEST_PROGRAMS,
+                         MIGRATABLE_BLOCK, CsiClient, get_status_name)
+from harness.host_guest import HostGuest
+from harness.processes import start_child, stop_child
+from harness.volume import connect
+
+# Passes the connections of the guest's port 1 to the driver's socket.
+FORWARDER = """
+import os, select, socket
+connection = socket.socket(socket.AF_UNIX)
+connection.connect("/tmp/csi.sock")
+peers = {0: connection.fileno(), connection.fileno(): 1}
+while data := os.read(source := select.select(peers, [], [])[0][0], 65536):
+    os.write(peers[source], data)
+"""
+
+
+@pytest.fixture
+def file_system():
+    return "ext4"  # `ldd` executes files of `directory`.
+
+
+def start_controller_service(cluster, directory, resources):
+    def get_url(name):
+        return cluster.run("api", "url", "--controller", name).stdout.strip()
+
+    urls = [get_url(name) for name in cluster.list_processes() if name.startswith("controller")]
+    resources.callback(stop_child, start_child([
+        DRIVER_DIRECTORY / "walbd-csi", "--socket", directory / "csi.sock", "--api", ",".join(urls),
+        "--credentials", cluster.directory / "provisioner"]))
+    return CsiClient(f"unix:{directory}/csi.sock")
+
+
+@pytest.fixture
+def csi(cluster, directory, resources):
+    return start_controller_service(cluster, directory, resources)
+
+
+def open_volume(cluster, csi, name, gateway, capability=BLOCK):
+    handle = nbd.NBD()
+    attachment = csi.publish_volume(name, gateway, capability)["attachment"]
+    handle.connect_uri(cluster.run("volume", "uri", name, "--gateway", gateway, "--attachment",
+                                   attachment).stdout.strip())
+    return handle
+
+
+@pytest.mark.cluster_options(controllers=2)
+def test_snapshots_and_clones_outlive_a_controller(cluster, csi):
+    parameters = {"iops": "5000", "csi.storage.k8s.io/pvc/namespace": "shop"}
+    assert csi.create_volume("base", MIB + 1, parameters=parameters).capacity_bytes == MIB + 4096
+    volume, = json.loads(cluster.run("volume", "list", "--label=csi.walbd/namespace=shop",
+                                     "--json").stdout)
+    assert volume["settings"]["iops"] == 5000
+    cluster.kill("controller0")
+    handle = open_volume(cluster, csi, "base", "gateway0")
+    handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    snapshot = csi.call_twice("CreateSnapshot", name="first", source_volume_id="base").snapshot
+    handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    sources = {"restored": {"snapshot": {"id": snapshot.snapshot_id}},
+               "copy": {"volume": {"id": "base"}}}
+    for name, source in sources.items():
+        csi.create_volume(name, 2 * MIB, volume_content_source=source)
+    with connect(cluster.run("volume", "uri", "restored").stdout.strip()) as restored:
+        assert restored.pread(1, 0) == b"a"
+    assert csi.get_failure("CreateSnapshot", name="first", source_volume_id="copy") == (
+        "ALREADY_EXISTS")
+    csi.call_twice("ControllerUnpublishVolume", volume_id="base", node_id="gateway0")
+    assert csi.get_failure("DeleteSnapshot", snapshot_id="base/first") == "FAILED_PRECONDITION"
+    csi.call_twice("DeleteVolume", volume_id="restored")
+    assert csi.get_failure("DeleteVolume", volume_id="base") == "FAILED_PRECONDITION"
+    csi.call_twice("DeleteSnapshot", snapshot_id="base/first")
+    csi.call_twice("DeleteVolume", volume_id="base")
+    assert open_volume(cluster, csi, "copy", "gateway0").pread(1, 0) == b"b"
+
+
+def test_invalid_requests_create_nothing(cluster, csi):
+    csi.create_volume("existing", MIB)
+    multiple_writers = MIGRATABLE_BLOCK["access_mode"]
+    request = {"name": "new", "volume_capabilities": [FILE_SYSTEM]}
+    for fields, expected in [
+            ({"name": ""}, "INVALID_ARGUMENT"),
+            ({"parameters": {"iop": "5"}}, "INVALID_ARGUMENT"),
+            ({"volume_capabilities": [MIGRATABLE_BLOCK]}, "INVALID_ARGUMENT"),
+            ({"volume_capabilities": [{"mount": {}, "access_mode": multiple_writers}],
+              "parameters": {"migratable": "true"}}, "INVALID_ARGUMENT"),
+            ({"capacity_range": {"required_bytes": 5000, "limit_bytes": 6000}}, "OUT_OF_RANGE"),
+            ({"capacity_range": {"required_bytes": 1 << 40}}, "RESOURCE_EXHAUSTED"),
+            ({"volume_content_source": {"snapshot": {"id": "existing/../.."}}}, "NOT_FOUND"),
+            ({"volume_content_source": {"volume": {"id": "absent"}}}, "NOT_FOUND"),
+            ({"name": "existing", "capacity_range": {"required_bytes": 2 * MIB}},
+             "ALREADY_EXISTS")]:
+        assert csi.get_failure("CreateVolume", **request | fields) == expected, fields
+    assert [volume["name"] for volume in cluster.get_status()["volumes"]] == ["existing"]
+
+
+@pytest.mark.cluster_options(gateways=2)
+def test_volume_of_a_silent_node_moves_only_after_it_is_fenced(cluster, csi):
+    csi.create_volume("data", MIB, BLOCK)
+    old_context = csi.publish_volume("data", "gateway0", BLOCK)
+    old = open_volume(cluster, csi, "data", "gateway0")
+    old.pwrite(b"a" * BLOCK_SIZE, 0)
+    cluster.pause("gateway0")
+    assert get_status_name(lambda: csi.publish_volume("data", "gateway1")) == "FAILED_PRECONDITION"
+    csi.call_twice("ControllerUnpublishVolume", volume_id="data", node_id="gateway0")
+    new = open_volume(cluster, csi, "data", "gateway1")
+    cluster.resume("gateway0")
+    with pytest.raises(nbd.Error):
+        old.pwrite(b"b" * BLOCK_SIZE, 0)
+    assert new.pread(1, 0) == b"a"
+    csi.call("ControllerUnpublishVolume", volume_id="data")
+    assert cluster.get_status()["volumes"][0]["settings"]["granted_gateways"] == []
+    assert csi.publish_volume("data", "gateway0") != old_context
+
+
+@pytest.mark.cluster_options(gateways=3)
+def test_migration_has_two_attachments(cluster, csi):
+    csi.create_volume("vm", MIB, MIGRATABLE_BLOCK, parameters={"migratable": "true"})
+    source = open_volume(cluster, csi, "vm", "gateway0", MIGRATABLE_BLOCK)
+    open_volume(cluster, csi, "vm", "gateway2", MIGRATABLE_BLOCK)
+    assert get_status_name(lambda: csi.publish_volume("vm", "gateway1", MIGRATABLE_BLOCK)) == (
+        "FAILED_PRECONDITION")
+    csi.call("ControllerUnpublishVolume", volume_id="vm", node_id="gateway2")  # It is canceled.
+    destination = open_volume(cluster, csi, "vm", "gateway1", MIGRATABLE_BLOCK)
+    source.pwrite(b"a" * BLOCK_SIZE, 0)
+    assert destination.pread(1, 0) == b"a"
+    destination.pwrite(b"b" * BLOCK_SIZE, 0)
+    csi.call("ControllerUnpublishVolume", volume_id="vm", node_id="gateway0")
+    with pytest.raises(nbd.Error):
+        source.pwrite(b"c" * BLOCK_SIZE, 0)
+    assert destination.pread(1, 0) == b"b"
+
+
+def test_node_stages_expands_and_releases_a_fenced_volume(new_cluster, directory, resources):
+    cluster = new_cluster
+    port = cluster.base_port + 7
+    host = resources.enter_context(contextlib.closing(HostGuest(
+        cluster, directory, GUEST_PROGRAMS, GUEST_PATHS,
+        network_options=f",hostfwd=tcp:127.0.0.1:{port}-:1")))
+    host.set_up()
+    host.run(f"""
+        echo '{FORWARDER}' >/tmp/forwarder.py
+        {DRIVER_DIRECTORY}/walbd-csi --socket /tmp/csi.sock --walbd {host.executable} \\
+            --gateway-config {cluster.get_config_path("gateway0")} >/dev/console 2>&1 &
+        until [ -e /tmp/csi.sock ]; do kill -0 $!; sleep 0.1; done
+        nc -ll -p 1 -e python3 /tmp/forwarder.py >/dev/null 2>&1 &""")
+    controller = start_controller_service(cluster, directory, resources)
+    node = CsiClient(f"127.0.0.1:{port}")
+
+    def get_total_bytes(name):
+        return node.call("NodeGetVolumeStats", volume_id=name, path=f"/pods/{name}").usage[0].total
+
+    def attach(name, capability):
+        fields = {"volume_id": name, "staging_target_path": f"/staged/{name}",
+                  "volume_capability": capability}
+        assert node.get_failure("NodePublishVolume", target_path=f"/pods/{name}", **fields) == (
+            "FAILED_PRECONDITION")
+        context = controller.publish_volume(name, node.call("NodeGetInfo").node_id, capability)
+        node.call_twice("NodeStageVolume", publish_context=context, **fields)
+        node.call_twice("NodePublishVolume", target_path=f"/pods/{name}", **fields)
+
+    def detach(name):
+        node.call_twice("NodeUnpublishVolume", volume_id=name, path=f"/pods/{name}")
+        node.call_twice("NodeUnstageVolume", volume_id=name, path=f"/staged/{name}")
+        controller.call("ControllerUnpublishVolume", volume_id=name)
+
+    controller.create_volume("files", 32 * MIB)
+    attach("files", FILE_SYSTEM)
+    host.run("echo kept >/pods/files/a; sync")
+    request = {"volume_id": "files", "capacity_range": {"required_bytes": 64 * MIB}}
+    controller.call("ControllerExpandVolume", **request)
+    node.call("NodeExpandVolume", volume_path="/pods/files", **request)
+    assert get_total_bytes("files") > 48 * MIB
+    host.assert_no_io_errors()
+
+    controller.call("ControllerUnpublishVolume", volume_id="files", node_id="gateway0")
+    host.run("! dd if=/dev/zero of=/pods/files/a bs=4K count=1 oflag=direct conv=notrunc")
+    detach("files")
+    attach("files", FILE_SYSTEM)
+    assert host.run("cat /pods/files/a") == "kept\n"
+    detach("files")
+
+    controller.create_volume("raw", MIB, BLOCK)
+    attach("raw", BLOCK)
+    host.run("[ -b /pods/raw ]; echo cached >/pods/raw")
+    assert get_total_bytes("raw") == MIB
+    detach("raw")
+    assert open_volume(cluster, controller, "raw", "gateway1").pread(6, 0) == b"cached"
+    assert host.run("walbd volume list-mapped --json; ls /pods") == "[]\n"
