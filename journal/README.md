@@ -17,6 +17,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Telling a torn journal batch from a damaged one](journal-stamps.md)
 - [Shards on disk](shard-format.md)
 - [Shards in the node: routing, threads and moves](shards.md)
+- [The slowest 1% of writes: threads, polling and iterations](tail-latency.md)
 - [Where block checksums are kept](checksums.md)
 - [The order of flushing](flush-order.md)
 - [Why uncommitted entries are spilled](spill.md)

@@ -151,9 +151,7 @@ The CPU times suggest that the twofold difference above was largely the machine'
 | p99.9, ms | 1.74/1.99/1.78 | 4.29/1.35/1.40 |
 | Cores | 5.8/6.0/5.9 | 6.0/6.0/6.0 |
 
-At that rate both use all six cores, and neither is clearly better. The switch is off, because a packed thread queues requests, and the rates at which it
-packs were not measured: the runs of `hosts-p99` exceeded their time limit. The next step is `hosts-p99` and `hosts-25k` with both settings. If it
-wins, `LoopRunner` and the switch can go.
+At that rate both use all six cores, and neither is clearly better. In the full cluster, [shared threads won](tail-latency.md), and the switch is gone.
 
 ## Left
 

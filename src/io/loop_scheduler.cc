@@ -14,6 +14,13 @@ namespace {
 
 constexpr Duration kLoadSamplingPeriod = 20ms;
 constexpr Duration kLoadAveragingTime = 200ms;
+// A move stops a loop until its new thread runs, so a short backlog must not cause one. A rising
+// load doubles the threads at each step, which is quicker where it takes no core from others.
+constexpr int kOverloadedSampleCount = 4;
+constexpr int kSaturatedSampleCountWithIdleCores = 2;
+constexpr Duration kPackingDelay = 1s;  // After any assignment.
+// One core in this many is left to short-lived processes and the kernel.
+constexpr unsigned kCoresPerReservedCore = 16;
 // An assignment with as many threads as before must lower the peak utilization to this fraction.
 constexpr double kMaxRebalancedPeak = 0.85;
 
@@ -84,7 +91,7 @@ void LoopScheduler::RunThread(size_t thread_index) {
     lock.unlock();
     const Sample sample = RunPeriod(*group, loop_indexes.size(), thread.is_interrupted);
     lock.lock();
-    RecordSample(loop_indexes, sample);
+    RecordSample(thread, loop_indexes, sample);
   }
 }
 
@@ -139,19 +146,27 @@ void LoopScheduler::ReleaseReassignedLoops(size_t thread_index) {
   }
 }
 
-void LoopScheduler::RecordSample(std::span<const size_t> loop_indexes, const Sample& sample) {
+void LoopScheduler::RecordSample(Thread& thread, std::span<const size_t> loop_indexes,
+                                 const Sample& sample) {
   const TimePoint now = ReadClock();
   const double utilization =
       sample.duration >= kLoadSamplingPeriod
           ? std::reduce(sample.utilizations.begin(), sample.utilizations.end())
           : 0;
   const bool may_reassign =
-      now >= next_assignment_time_ &&
+      now >= assignment_time_ + kLoadSamplingPeriod &&
       (used_thread_count_ > 1 || utilization > kLimitsWithIdleCores.overloaded);
   const size_t available_core_count = may_reassign ? EstimateAvailableCores(now) : 0;
-  const UtilizationLimits& limits =
-      used_thread_count_ < available_core_count ? kLimitsWithIdleCores : kLimitsWithoutIdleCores;
-  const bool is_overloaded = utilization > limits.overloaded;
+  const bool has_idle_cores = used_thread_count_ < available_core_count;
+  const UtilizationLimits& limits = has_idle_cores ? kLimitsWithIdleCores : kLimitsWithoutIdleCores;
+  thread.overloaded_sample_count =
+      utilization > limits.overloaded
+          ? std::min(thread.overloaded_sample_count + 1, kOverloadedSampleCount)
+          : 0;
+  const bool is_saturated = utilization > kLimitsWithoutIdleCores.overloaded;
+  const bool is_overloaded = thread.overloaded_sample_count >=
+                             (has_idle_cores && is_saturated ? kSaturatedSampleCountWithIdleCores
+                                                             : kOverloadedSampleCount);
   // The averages are too low for a load that has just risen.
   const double decay = is_overloaded ? 0 : ComputeLoadDecay(sample.duration);
   for (size_t index = 0; index < loop_indexes.size(); ++index) {
@@ -167,10 +182,12 @@ size_t LoopScheduler::EstimateAvailableCores(TimePoint now) {
   average_idle_core_count_ =
       std::lerp(idle_core_count, average_idle_core_count_,
                 ComputeLoadDecay(now - std::exchange(idle_core_sample_time_, now)));
-  // Growing needs a second idle core, also at this moment: other processes may have just grown.
-  const double added_count = std::min(idle_core_count, average_idle_core_count_) - 1;
+  static const unsigned kReservedCount =
+      std::thread::hardware_concurrency() / kCoresPerReservedCore;
+  // The cores must also be idle at this moment, because other processes may have just grown.
+  const double added_count = std::min(idle_core_count, average_idle_core_count_) - kReservedCount;
   if (added_count >= 1) return used_thread_count_ + static_cast<size_t>(added_count);
-  return used_thread_count_ - (average_idle_core_count_ < 0 ? 1 : 0);
+  return used_thread_count_ - (average_idle_core_count_ + 1 < kReservedCount ? 1 : 0);
 }
 
 void LoopScheduler::ReassignLoops(size_t available_core_count, bool is_overloaded) {
@@ -193,12 +210,14 @@ void LoopScheduler::ReassignLoops(size_t available_core_count, bool is_overloade
   const bool relieves_overload =
       is_overloaded && (thread_count > used_thread_count_ ||
                         std::ranges::max(thread_utilizations) < kMaxRebalancedPeak * previous_peak);
-  if (!relieves_overload && thread_count >= used_thread_count_) return;
+  const bool saves_threads =
+      thread_count < used_thread_count_ && now >= assignment_time_ + kPackingDelay;
+  if (!relieves_overload && !saves_threads) return;
   loops_.front().loop->CountEvent(relieves_overload ? "io.loops_spread" : "io.loops_packed");
   average_idle_core_count_ +=
       static_cast<double>(used_thread_count_) - static_cast<double>(thread_count);
   used_thread_count_ = thread_count;
-  next_assignment_time_ = now + kLoadSamplingPeriod;
+  assignment_time_ = now;
   for (size_t index = 0; index < loops_.size(); ++index) {
     loops_[index].assigned_thread = thread_indexes[index];
   }

@@ -60,6 +60,7 @@ class LoopScheduler {
     std::atomic<bool> is_interrupted = false;
     std::condition_variable loop_available;
     std::thread thread;
+    int overloaded_sample_count = 0;  // In a row. Only `thread` uses it.
   };
 
   struct Sample {
@@ -80,7 +81,7 @@ class LoopScheduler {
   // unless that loop has moved or another is much busier.
   std::vector<size_t> TakeLoops(size_t thread_index, std::optional<size_t> first_index);
   void ReleaseReassignedLoops(size_t thread_index);
-  void RecordSample(std::span<const size_t> loop_indexes, const Sample& sample);
+  void RecordSample(Thread& thread, std::span<const size_t> loop_indexes, const Sample& sample);
   // Returns how many cores the threads can have without preempting others: those that they use, and
   // the machine's idle ones except for a reserve.
   size_t EstimateAvailableCores(TimePoint now);
@@ -95,7 +96,7 @@ class LoopScheduler {
   size_t used_thread_count_ = 1;
   double average_idle_core_count_ = 0;  // As of `idle_core_sample_time_`.
   TimePoint idle_core_sample_time_;
-  TimePoint next_assignment_time_;
+  TimePoint assignment_time_;
   bool is_stopping_ = false;
 };
 

@@ -21,6 +21,10 @@ constexpr int kFlushDelayPerCheckpointTime = 50;
 // Rounds are small next to the journal, so that the throttle's input moves in small steps.
 constexpr uint64_t kMinRoundsPerJournal = 32;
 constexpr uint64_t kMaxRoundSize = 64 * kMiB;
+// A round takes about ten iterations of the loop, whatever its size. A saturated thread appends
+// more than a small round meanwhile, and would be throttled beside an idle device.
+constexpr uint64_t kMinRoundsPerJournalWhenSaturated = 8;
+constexpr Duration kSaturatedQueueingDelay = 1ms;
 // How long an unstable entry may hold up the flusher while the journal has space.
 constexpr Duration kSpillDelay = 300ms;
 constexpr Duration kDrainPollInterval = 1ms;
@@ -174,8 +178,11 @@ void Flusher::StartRoundIfDue() {
 
 Task<size_t> Flusher::SelectBatches(bool may_spill, SnapshotPreserver& preserver) {
   const uint64_t start_position = core_.flushed_state.position;
+  const uint64_t min_round_count = core_.loop.GetQueueingDelay() >= kSaturatedQueueingDelay
+                                       ? kMinRoundsPerJournalWhenSaturated
+                                       : kMinRoundsPerJournal;
   const uint64_t max_size =
-      std::min(kMaxRoundSize, core_.superblock.journal_size / kMinRoundsPerJournal);
+      std::min(kMaxRoundSize, core_.superblock.journal_size / min_round_count);
   const uint64_t max_checkpoint_size =
       core_.superblock.checkpoint_log_size / kMinRoundsPerCheckpointLog;
   uint64_t checkpoint_size = 0;

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <array>
+#include <numeric>
 #include <set>
 #include <thread>
 
@@ -42,6 +43,38 @@ TEST_F(UringLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {
   loop_->Run();
   EXPECT_THAT(order, ElementsAre(1, 2));
   EXPECT_GE(loop_->GetTime() - start, 20ms);
+}
+
+TEST_F(UringLoopTest, ReadyDescriptorsBeyondOneIterationTakeTurnsUnlessTheirWatchIsDestroyed) {
+  constexpr size_t kDescriptorCount = 40;
+  std::vector<FileDescriptor> events;
+  std::vector<std::unique_ptr<Watch>> watches;
+  std::vector<size_t> handled_indexes;
+  for (size_t index = 0; index < kDescriptorCount; ++index) {
+    events.emplace_back(::eventfd(1, EFD_NONBLOCK));  // It stays readable.
+    watches.push_back(
+        loop_->WatchReadable(events.back().Get(), [&, index] { handled_indexes.push_back(index); })
+            .value());
+  }
+  const auto run_iteration = [this] {
+    ASSERT_TRUE(loop_->CollectEvents(Duration::zero()));
+    loop_->HandleEvents();
+  };
+  run_iteration();
+  EXPECT_EQ(handled_indexes.size(), 16U);
+
+  watches.pop_back();
+  std::this_thread::sleep_for(2ms);
+  Duration queueing_delay{};
+  Timer timer(*loop_, [&] { queueing_delay = loop_->GetQueueingDelay(); });
+  timer.Defer();
+  run_iteration();
+  EXPECT_GE(queueing_delay, 2ms);
+  EXPECT_EQ(loop_->GetWorkDeadline(), TimePoint::min());
+  run_iteration();
+  std::vector<size_t> expected_indexes(kDescriptorCount - 1);
+  std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
+  EXPECT_EQ(handled_indexes, expected_indexes);
 }
 
 TEST_F(UringLoopTest, ZeroDelayTimerWaitsForTheNextIteration) {
