@@ -82,6 +82,11 @@ Letting an idle thread take a waiting loop from a busy one would shorten those q
 
 At 40,000 writes/s the threads are busy for 6.6 cores, and polling brings that to 17.5. A p99 of 0.4 ms and few cores exclude each other here.
 
+### Idle cost
+
+One node with 200 attached volumes, one write and one status request a second, on a loaded Xeon VM: 9.4/11.4 ms of CPU time and 52/53 wakeups a second with eight shards, and 7.4/7.8 and 46/41 with
+one. Eight fixed threads had [twice the wakeups](shards.md#idle-cost). The status request visits every shard, and its part was not measured.
+
 ## A saturated core
 
 [On 372 nodes](where-the-time-goes.md) of one core, the peak had fallen from 448,000 to 318,000 writes/s, with stores that throttled beside idle disks. One node on one core, with 200 volumes at

@@ -76,9 +76,10 @@ class LoopSchedulerTest : public ::testing::Test {
   LoopSchedulerTest() {
     std::vector<UringLoop*> loops;
     while (loops.size() < kLoopCount) loops.push_back(loops_.emplace_back(is_loaded_).loop.get());
-    scheduler_ =
-        LoopScheduler::Start("test", loops, {MakeUnpreemptedClock(is_loaded_), CountIdleCores})
-            .value();
+    scheduler_ = LoopScheduler::Start(
+                     "test", loops,
+                     {MakeUnpreemptedClock(is_loaded_), [this] { return idle_core_count_.load(); }})
+                     .value();
   }
 
   size_t CountThreads() const {
@@ -97,6 +98,7 @@ class LoopSchedulerTest : public ::testing::Test {
   }
 
   std::atomic<bool> is_loaded_ = false;
+  std::atomic<int> idle_core_count_ = 0;
   std::deque<LoadedLoop> loops_;
   std::unique_ptr<LoopScheduler> scheduler_;
 };
@@ -115,7 +117,8 @@ TEST_F(LoopSchedulerTest, IdleLoopsShareOneThreadAndRunPostedFunctions) {
 }
 
 TEST_F(LoopSchedulerTest, SpreadsUnderLoadAndContractsAfterwards) {
-  for (int cycle = 0; cycle < 3; ++cycle) {
+  for (const int idle_core_count : {-8, 0, 64}) {
+    idle_core_count_ = idle_core_count;
     is_loaded_ = true;
     ASSERT_TRUE(WaitForThreadCount(std::min(kLoopCount, CountUsableCores())));
     is_loaded_ = false;
