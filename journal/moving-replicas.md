@@ -93,4 +93,9 @@ during each 5 s run, which took 2.9 to 4.0 s. The machine was overloaded (load a
 The first version of the fourth row moved nothing in its test. It ignored the 27 MiB that each replica reserves besides its size, so a store with six volumes of 160 MiB in 984 MiB
 did not count as overcommitted, and filled up.
 
+Balancing by load ran on six nodes with 20 replicas each, of which three had all 20 busy volumes. At 35% utilization nothing moved in ten minutes.
+At 88% the first move started after six minutes, and two minutes later each store had 9 to 11 busy replicas and again 20 in all. No read was wrong, and the longest
+stall on the loaded machine was 193 ms. That is more moves than the threshold needs, which is 12 a store. A probable cause is that a new replica's average
+starts at zero, so a volume whose three replicas have all moved looks idle for some minutes. The client limited the rate, which did not change.
+
 Not done: `fstrim` on a full store ([open](bugs/overcommit_full.md)).

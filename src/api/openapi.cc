@@ -1,7 +1,6 @@
 #include "api/openapi.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -10,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/percent_encoding.h"
 #include "base/result.h"
 
 namespace walbd::api {
@@ -69,23 +69,6 @@ Status ValidateValue(const json& value, const json& schema_or_reference, const s
                      value.type_name());
   }
   return value.is_object() ? ValidateObject(value, schema, name) : Status();
-}
-
-Result<std::string> DecodePercentEscapes(const std::string& text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '%') {
-      decoded += text[index];
-      continue;
-    }
-    const std::string digits = text.substr(index + 1, 2);
-    if (std::ranges::count_if(digits, absl::ascii_isxdigit) != 2) {
-      return MakeError(ErrorCode::kInvalidArgument, "'{}' has a malformed percent escape", text);
-    }
-    decoded += absl::HexStringToBytes(digits);
-    index += 2;
-  }
-  return decoded;
 }
 
 // Returns the segments that `path_template` has in braces.

@@ -1,12 +1,11 @@
 #include "load_generator/nbd_uri.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "base/percent_encoding.h"
 #include "io/address.h"
 
 namespace walbd::bench {
@@ -21,18 +20,9 @@ std::pair<std::string, std::string> SplitOnce(std::string_view text, char separa
   return absl::StrSplit(std::string(text), absl::MaxSplits(separator, 1));
 }
 
-std::string DecodePercentEscapes(const std::string& text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const std::string digits = text.substr(index + 1, 2);
-    if (text[index] == '%' && std::ranges::count_if(digits, absl::ascii_isxdigit) == 2) {
-      decoded += absl::HexStringToBytes(digits);
-      index += 2;
-    } else {
-      decoded += text[index];
-    }
-  }
-  return decoded;
+// A component with a stray '%' is taken literally.
+std::string DecodeComponent(const std::string& text) {
+  return DecodePercentEscapes(text).value_or(text);
 }
 
 std::string AddDefaultPort(const std::string& authority) {
@@ -56,10 +46,10 @@ Result<NbdUri> ParseNbdUri(std::string_view uri) {
                      uri);
   }
   const Result<Address> address =
-      ParseAddress(is_unix ? "unix:" + DecodePercentEscapes(query.substr(kSocketParameter.size()))
+      ParseAddress(is_unix ? "unix:" + DecodeComponent(query.substr(kSocketParameter.size()))
                            : AddDefaultPort(authority));
   if (!address) return std::unexpected(address.error());
-  return NbdUri{.export_name = DecodePercentEscapes(export_name), .server = *address};
+  return NbdUri{.export_name = DecodeComponent(export_name), .server = *address};
 }
 
 Result<NbdExport> ResolveNbdUri(std::string_view uri) {
