@@ -21,9 +21,9 @@ the keys that are hidden from it, such as the stores' progress.
 **Cause.** The defects are etcd's. `scripts/install-dependencies.sh` installs Debian's `etcd-server`, and the package suggests it.
 The changelog of its version 3.4.23-4 ends in January 2023, so it has none of these fixes.
 
-**Why it is open.** No fix has been tried. Clients talk to etcd directly, so walbd cannot filter their requests. A fix needs an etcd from
-outside Debian 12: 3.4.44 or later for the first three advisories, and 3.5.33 or later for all four. The project would have to install it
-and pass its suites with it. Refusing an older etcd would stop every existing cluster on Debian 12.
+**Why it is open.** Clients talk to etcd directly, so walbd cannot filter their requests. A fix needs an etcd from
+outside Debian 12: 3.4.44 or later for the first three advisories, and 3.5.33 or later for all four. The black-box suite has run with
+3.5.30, the newest that Debian had in any suite. Debian 13 has 3.5.16. Refusing an older etcd would stop every existing cluster on Debian 12.
 
 **Test.** `test_installed_etcd_is_at_least_the_release_with_the_authorization_fixes` in `tests/cluster/test_etcd_version.py` is expected
 to fail. It only compares the output of `etcd --version` with 3.4.44. It does not show that a bypass works, and would not notice a backported fix.
