@@ -66,7 +66,7 @@ incomplete and goes on, and the replica imports it again.
 
 ## Replication
 
-The layout lists the snapshots' ids, and requests one marker at a time. Any writer appends it, and sends the layout ahead of it, so a
+The layout lists the snapshots, and requests one marker at a time. Any writer appends it, and sends the layout ahead of it, so a
 replica can refuse a marker that no layout requests. The request ends before the command returns. Otherwise a marker that a forced recovery
 has lost would be appended again over later content.
 
@@ -89,12 +89,45 @@ A block repair waits until the log is stable up to the peer's commit seq, so tha
 The simulator's seed 780 with read errors lost a snapshot's block on every replica: the first version stored a block as damaged after
 one failed read. The flusher now repeats the read 12 times, and for as long as the device fails every read.
 
+## Creation
+
+| Question | Option | |
+|---|---|---|
+| Where are the names? | In etcd alone | The first version. `catalog rebuild` lost the names and sizes |
+| | In the marker and the delta | Rejected: every checkpoint of a delta repeats its header |
+| | In the layout | Chosen. A journal record is limited to 32 KiB, so the snapshots get 14 KiB, and long names lower their number |
+| When does the command return? | After the flush of the marker | The first version. It waited for the flusher's backlog |
+| | After its commit | Chosen. A replica lists committed markers, and flushes one when its snapshot is read |
+| How do several volumes share an instant? | Writers hold writes until the command releases them | Rejected: a command that dies blocks the guests, and a timeout alone makes the result depend on a clock |
+| | Writers hold writes for 4 ms, and the command then checks that every log still ends at its marker | Chosen. A failed check repeats the attempt with three times the hold. The etcd commits precede the hold |
+
+With two volumes under 1,000 writes/s each, five of five creations succeeded at the first attempt.
+
+## Backup
+
+A difference file names its base by a *content id*, which an imported snapshot inherits, so chains and a copy back work across clusters.
+
+| Question | Option | |
+|---|---|---|
+| Was the base written since? | Refuse if the replica lists any change | Rejected: a rollback and an undone import list changes too |
+| | Compare the listed blocks with the snapshot | Chosen. Its time follows the changes |
+| Is a volume from a raw image the base? | Trust the snapshot's name | Rejected: a wrong base gives a corrupt restore without an error |
+| | Put the hashes of the replaced blocks in the file | Rejected: they say nothing of the other blocks |
+| | A digest of the whole base | Chosen. The raw export computes it and records it in the layout, so an incremental export reads nothing more. The first import reads the volume once |
+| What does an interrupted import leave? | A flag that gateways check, and a repair by the next import | Designed, and dropped when rollbacks arrived |
+| | A [rollback](clones.md) to the base, recorded before the first write | Chosen. It keeps clients out, and a controller finishes it. The layout that confirms the new snapshot makes that its target |
+
+The store lists a snapshot's allocated blocks from its indexes. The union of the volume's allocated blocks and the snapshot's changes needs no index read, but reports
+data for every hole that was written later.
+
 ## Checks
 
 | Check | Covers |
 |---|---|
 | `CrashTest.P9*` | A model of each snapshot under power cuts, full stores, resets, imports, merges and moves between shards |
 | `SnapshotTest` of the store | A power cut at every operation, space, 256 snapshots, damage |
+| `SnapshotCreationTest` | One instant for a chain of writes through two gateways, a command killed at any time, the longest names |
+| `test_snapshot_exports.py`, `test_incremental_backup.py`, `test_backup_recipes.py` | Exact bitmaps through `nbdinfo`, wrong bases, damaged files, killed imports, and the manual's recipes on PostgreSQL |
 | `walbd_sim --snapshots`, and the scenarios of `snapshot_test.cc` | P9 from the clients' side, on every member, under all faults |
 
 Each patch in `tests/mutations/snapshots/` was applied alone. The random runs missed two of the four, which only other tests catch.
@@ -108,26 +141,24 @@ Each patch in `tests/mutations/snapshots/` was applied alone. The random runs mi
 
 ## Measurements
 
-Three nodes of `walbd dev up` on tmpfs, on a 32-core machine with a load average of about 60 from other work. One volume of 2 GiB, of
-which about half was written, took random 4 KiB writes at depth 64 for 2 s without and then with a new snapshot.
+The rows `snapshot-*` of [`bench/run`](../docs/benchmarking.md) with `--quick`, on tmpfs. Everything ran on 10 cores of a 32-core machine whose load average
+from other work was 80 to 150, so the latencies are mostly that of the scheduler. `snapshot-hosts` had volumes of 12 MiB, journals of 128 MiB and `--rate 8000`.
 
-| Run | Writes/s without | With | Ratio | p99 without, ms | With | `snapshot create`, ms | `snapshot delete`, ms |
-|--:|--:|--:|--:|--:|--:|--:|--:|
-| 1 | 40,987 | 27,902 | 68% | 5.5 | 7.5 | 52 | 80 |
-| 2 | 28,798 | 21,873 | 76% | 5.6 | 8.5 | 84 | 55 |
-| 3 | 32,852 | 25,104 | 76% | 4.6 | 9.2 | 84 | 86 |
+| | Target | Runs |
+|---|--:|---|
+| Fleet load after a snapshot of every volume, over the control's rate | 0.7 | 0.61, 0.59, 0.66. Two earlier runs with a slower control gave 0.73 and 0.65 |
+| Its p99 at 70% of the control's fixed rate, over the control's | 1 | 1.09, 0.84, 1.29 |
+| Space of 100,000 random writes, over their bytes | 1.2 | 1.02 |
+| Reads with 256 snapshots, over the rate with none | 0.95 | 1.02, 0.97 |
+| `snapshot create` of 100 GiB with every extent allocated, slowest of five, ms | 100 | 103, of which about 20 start the process |
+| The slowest request meanwhile, ms | 5 | 8.2, and 7.9 in the control |
+| `snapshot delete` of 530 MiB, half of which is merged, ms | 100 | 89, 77 |
+| p99 meanwhile, over the control's | 2 | 1.27, 2.79 |
+| Incremental export of 100,000 blocks from 2 GiB, and from 100 GiB, s | Equal | 2.16 and 2.20 |
 
-The target is 70% of the rate at the same p99. These runs miss the p99, and are too short and too noisy to settle the rate. The times of the commands
-are those of the whole process, on an idle volume. The cost for a volume without snapshots, whose target is 3% of the instructions, was
-not measured: the machine has no instruction counter.
+The cost for a volume without snapshots, whose target is 3% of the instructions, was not measured: the machine has no instruction counter.
 
 ## What remains
 
-1. An NBD export. `ReadSnapshotFromMembers` needs no epoch, and gateways may send its request. `ListSnapshotChangesRequest` gives the
-   dirty bitmap and incremental exports. Gateways may not send that yet, because its `end_seq` forces a flush round.
-2. Placement and moves must add the snapshots' bytes and reservation to a volume's size.
-3. `volume verify` for snapshots, their space in `status`, and a list of a snapshot's allocated blocks, so that an export skips holes.
-4. Snapshots of several volumes at one instant.
-5. `snapshot create` waits for the flush of the marker, and so for the flusher's backlog. The commit would suffice.
-6. The names are only in etcd.
-7. The targets for a 100 GiB volume, for a fleet after a snapshot of every volume, and for latency during a deletion have no benchmark rows.
+- The rate after a snapshot misses its target, and the latency rows need an idle machine.
+- An incremental export reads the discarded blocks too, 256 in a request, although they have no payload.

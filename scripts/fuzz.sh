@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the libFuzzer targets and runs them side by side, one core each. See docs/fuzzing.md.
-#   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk, api (default: all)
+#   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk, api, difference (default: all)
 # Corpora, logs and failing inputs stay in build-fuzz/fuzz/TARGET/. $WALBD_FUZZ_RSS_MIB caps the
 # memory of each fuzzer (default: 2048). $WALBD_FUZZ_SEED fixes the random seed.
 set -euo pipefail
@@ -13,7 +13,7 @@ if [[ ! ${1:-} =~ ^[1-9][0-9]*$ ]]; then
 fi
 duration_seconds=$1
 shift
-if (($# == 0)); then set -- nbd vhost request reply disk api; fi
+if (($# == 0)); then set -- nbd vhost request reply disk api difference; fi
 for target in "$@"; do
   if [[ ! -f tests/fuzz/${target}_fuzzer.cc ]]; then
     echo "error: unknown target '$target'; expected nbd, vhost, request, reply, disk or api" >&2

@@ -4,7 +4,7 @@ from dataclasses import replace
 from functools import partial
 
 from . import (ceph, clones, faults, full_node, gateway_restart, many_hosts, repairs, scenarios,
-               single_node, tail_rows)
+               single_node, snapshots, tail_rows)
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -228,6 +228,7 @@ ROWS = (
 
     *tail_rows.build_fault_rows(FLEET_LOAD, HOSTS),
     *tail_rows.build_neighbor_rows(),
+    *snapshots.build_rows(FLEET_LOAD, HOSTS),
     *clones.build_rows(FLEET_LOAD, HOSTS),
 
     Row("depth-16", "One volume at depth 16, as QEMU's NBD client has",

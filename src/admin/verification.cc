@@ -1,11 +1,14 @@
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
 
 #include "admin/block_comparison.h"
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
 #include "io/concurrency.h"
+#include "metadata/catalog.h"
 
 namespace walbd {
 namespace {
@@ -74,12 +77,16 @@ class Verifier {
     }
   }
 
-  Task<Result<VerifyReport>> Run() {
+  // A snapshot's other blocks are those of a later one or of the volume, which are compared first.
+  Task<Result<VerifyReport>> Run(Catalog& catalog, const VolumeLayout& layout) {
     for (uint64_t first_block = 0; first_block < block_count_ && status_;) {
-      first_block = co_await VerifyPage(first_block);
+      const ListBlocksRequest request{.min_commit_seq = commit_seq_, .first_block = first_block};
+      first_block = co_await VerifyPage(request);
     }
-    if (!status_) co_return std::unexpected(status_.error());
     ReportProgress(block_count_);
+    if (status_ && !layout.settings.snapshots.records.empty())
+      co_await VerifySnapshots(catalog, layout);
+    if (!status_) co_return std::unexpected(status_.error());
     std::ranges::sort(report_.bad_blocks);
     co_return report_;
   }
@@ -88,10 +95,36 @@ class Verifier {
   template <typename Request>
   using Replies = std::array<typename Request::Reply, kReplicaCount>;
 
+  // It skips a snapshot that no replica has, as after a forced recovery, and one that is deleted.
+  Task<> VerifySnapshots(Catalog& catalog, const VolumeLayout& layout) {
+    const ListSnapshotsRequest list_request{.min_commit_seq = commit_seq_};
+    const Replies<ListSnapshotsRequest> lists = co_await CallVoters(list_request);
+    std::map<uint64_t, uint64_t> marker_seqs;  // By snapshot id.
+    for (const ListSnapshotsReply& reply : lists) {
+      for (const SnapshotInfo& info : reply.list.snapshots) marker_seqs[info.id] = info.marker.seq;
+    }
+    for (const SnapshotRecord& snapshot : layout.settings.snapshots.records | std::views::reverse) {
+      if (!status_ || snapshot.IsCreating() || !marker_seqs.contains(snapshot.id)) continue;
+      snapshot_ = &snapshot;
+      for (uint64_t first_block = 0; first_block < block_count_ && status_;) {
+        const ListSnapshotChangesRequest request{0, snapshot.id, marker_seqs.at(snapshot.id) + 1,
+                                                 first_block};
+        first_block = co_await VerifyPage(request);
+      }
+      if (status_) {
+        ++report_.compared_snapshot_count;
+        continue;
+      }
+      const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
+      if (record && !record->layout.settings.snapshots.HasId(snapshot.id)) status_ = {};
+    }
+  }
+
   // Returns the first block of the next page.
-  Task<uint64_t> VerifyPage(uint64_t first_block) {
-    const ListBlocksRequest request{.min_commit_seq = commit_seq_, .first_block = first_block};
-    const Replies<ListBlocksRequest> replies = co_await CallVoters(request);
+  template <typename Request>
+  Task<uint64_t> VerifyPage(Request request) {
+    const uint64_t first_block = request.first_block;
+    const Replies<Request> replies = co_await CallVoters(request);
     std::vector<BlockRange> ranges;
     uint64_t end_block = block_count_;
     for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -122,6 +155,7 @@ class Verifier {
     HashBlocksRequest request;
     request.min_commit_seq = commit_seq_;
     request.ranges = GetRanges(blocks);
+    if (snapshot_ != nullptr) request.snapshot_id = snapshot_->id;
     const Replies<HashBlocksRequest> replies = co_await CallVoters(request);
     for (size_t index = 0; index < kReplicaCount; ++index) {
       if (replies[index].hashes.size() != blocks.size()) Fail(index, "wrong number of hashes");
@@ -158,7 +192,11 @@ class Verifier {
     if (verdict == BlockVerdict::kIdentical || verdict == BlockVerdict::kUnsettled) return;
     ++(verdict == BlockVerdict::kDamaged ? report_.damaged_block_count
                                          : report_.differing_block_count);
-    if (report_.bad_blocks.size() < kMaxReportedBlocks) report_.bad_blocks.push_back(block);
+    if (snapshot_ == nullptr) {
+      if (report_.bad_blocks.size() < kMaxReportedBlocks) report_.bad_blocks.push_back(block);
+    } else if (std::ranges::count(report_.bad_snapshot_names, snapshot_->name) == 0) {
+      report_.bad_snapshot_names.push_back(snapshot_->name);
+    }
   }
 
   // The replies are meaningful only if `status_` is still good.
@@ -198,14 +236,16 @@ class Verifier {
   }
 
   void ReportProgress(uint64_t next_block) {
-    if (options_.on_progress) options_.on_progress(next_block, block_count_);
+    if (options_.on_progress && snapshot_ == nullptr)
+      options_.on_progress(next_block, block_count_);
   }
 
   StoreClient& client_;
   const std::vector<MemberStatus> voters_;
   const uint64_t block_count_;
   VerifyOptions options_;
-  uint64_t commit_seq_ = 0;  // The highest that any replica has reported.
+  uint64_t commit_seq_ = 0;                   // The highest that any replica has reported.
+  const SnapshotRecord* snapshot_ = nullptr;  // The one that is being compared.
   Status status_;
   VerifyReport report_;
 };
@@ -289,7 +329,8 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
     block_count = std::min(block_count, voter.replica->size_bytes / kBlockSize);
   }
   Verifier verifier(cluster.stores, std::move(voters), block_count, std::move(options));
-  co_return co_await verifier.Run();
+  Catalog catalog(cluster.metadata);
+  co_return co_await verifier.Run(catalog, volume.record.layout);
 }
 
 }  // namespace walbd

@@ -94,12 +94,15 @@ struct VerifyReport {
   uint64_t unsettled_block_count = 0;
   // At most kMaxReportedBlocks of the differing and damaged blocks, in ascending order.
   std::vector<uint64_t> bad_blocks;
+  // The counts above include the blocks that snapshots have preserved. `bad_blocks` does not.
+  uint64_t compared_snapshot_count = 0;
+  std::vector<std::string> bad_snapshot_names;
 
-  bool IsIdentical() const { return bad_blocks.empty(); }
+  bool IsIdentical() const { return bad_blocks.empty() && bad_snapshot_names.empty(); }
 };
 
-// Compares the content of the voting replicas. Clients may write meanwhile. Fails with kUnavailable
-// if a replica cannot be read.
+// Compares the content and the snapshots of the voting replicas. Clients may write meanwhile. Fails
+// with kUnavailable if a replica cannot be read.
 Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
                                         VerifyOptions options = {});
 

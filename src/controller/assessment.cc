@@ -260,6 +260,14 @@ bool IsIntact(const MemberStatus& member) {
          !member.has_conflicting_layout && !member.is_write_only && !member.has_unavailable_entry;
 }
 
+uint64_t CountSnapshotBytes(const VolumeStatus& volume) {
+  uint64_t size_bytes = 0;
+  for (const MemberStatus& member : volume.members) {
+    if (member.replica) size_bytes = std::max(size_bytes, member.replica->snapshot_allocated_bytes);
+  }
+  return size_bytes;
+}
+
 bool IsUnreachable(const MemberStatus& member) {
   return member.condition == MemberCondition::kUnreachable;
 }

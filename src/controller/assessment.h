@@ -33,6 +33,8 @@ bool CanStartEpoch(const MemberStatus& member);
 bool CanVoteUnderRecord(const MemberStatus& member);
 // It is current and undamaged, and has no conflicting layout. Only such a replica is redundancy.
 bool IsIntact(const MemberStatus& member);
+// The most that one replica has allocated for the volume's snapshots.
+uint64_t CountSnapshotBytes(const VolumeStatus& volume);
 bool IsUnreachable(const MemberStatus& member);
 // It does not answer, but its disk may be intact, and may even serve a client.
 bool MayReturn(const MemberStatus& member);

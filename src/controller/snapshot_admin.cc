@@ -26,6 +26,24 @@ Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
   co_return Status();
 }
 
+Task<Status> RecordSnapshotIdentity(ClusterAccess cluster, std::string volume_name,
+                                    uint64_t snapshot_id, uint64_t source_id,
+                                    uint64_t content_digest) {
+  const SettingsEditor edit = [&](const VolumeStatus& /*volume*/,
+                                  VolumeSettings& settings) -> Status {
+    std::vector<SnapshotRecord>& records = settings.snapshots.records;
+    const auto snapshot = std::ranges::find(records, snapshot_id, &SnapshotRecord::id);
+    if (snapshot == records.end())
+      return MakeError(ErrorCode::kNotFound, "snapshot {:016x} was deleted", snapshot_id);
+    if (source_id != 0) snapshot->source_id = source_id;
+    if (content_digest != 0) snapshot->content_digest = content_digest;
+    if (settings.snapshots.FitsInLayout()) return {};
+    return MakeError(ErrorCode::kNoSpace, "volume {} has too many snapshots", volume_name);
+  };
+  const Result<VolumeLayout> layout = co_await UpdateSettingsIfChanged(cluster, volume_name, edit);
+  co_return layout ? Status() : std::unexpected(layout.error());
+}
+
 Task<Result<std::vector<SnapshotStatus>>> ListSnapshots(ClusterAccess cluster,
                                                         std::string volume_name) {
   const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, volume_name);

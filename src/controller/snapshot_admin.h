@@ -3,6 +3,7 @@
 // Administrative operations on a volume's snapshots, with the contract of controller/admin.h.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,10 @@ struct SnapshotSpec {
   // For the copy of another snapshot. See SnapshotRecord.
   uint64_t source_id = 0;
   uint32_t unix_time_s = 0;  // If 0, it is the present time.
+  // The Rollback under which an import has written the one volume. The snapshot becomes its target.
+  uint64_t rollback_id = 0;
+  // Optional. It runs when the markers are committed, and an error deletes the snapshots.
+  std::function<Task<Status>()> check_content;
 };
 
 Status ValidateSnapshotSpec(const SnapshotSpec& spec);
@@ -43,6 +48,12 @@ Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string v
 // Returns when a quorum has the layout without the snapshot. The space returns in the background.
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
                             std::string snapshot_name);
+
+// Records that the snapshot has the content of `source_id` and `content_digest`, of which either
+// may be 0. Fails with kNoSpace if the layout has no room for them.
+Task<Status> RecordSnapshotIdentity(ClusterAccess cluster, std::string volume_name,
+                                    uint64_t snapshot_id, uint64_t source_id,
+                                    uint64_t content_digest);
 
 // Oldest first.
 Task<Result<std::vector<SnapshotStatus>>> ListSnapshots(ClusterAccess cluster,

@@ -163,9 +163,9 @@ Task<Status> SnapshotCreation::CheckMembers() {
 
 // It replaces a snapshot of the same name whose creation has not finished.
 Status SnapshotCreation::AddSnapshot() {
-  if (record_.layout.settings.is_importing)
+  if (record_.layout.settings.is_importing && spec_.source_id == 0)
     return MakeError(ErrorCode::kConflict, "volume {} is being imported", volume_name_);
-  if (record_.layout.settings.rollback)
+  if (record_.layout.settings.rollback.value_or(Rollback()).id != spec_.rollback_id)
     return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", volume_name_);
   if (record_.layout.settings.clone.is_flattening) {
     return MakeError(ErrorCode::kConflict,
@@ -277,6 +277,14 @@ Task<CreationResult> SnapshotCreation::Finish(bool is_confirmed) {
     if (!is_deleted && recorded->IsCreating()) {
       recorded->size_bytes = record.layout.size_bytes;
       has_confirmed_ = true;
+      if (std::optional<Rollback>& rollback = record.layout.settings.rollback;
+          spec_.rollback_id != 0) {
+        if (rollback.value_or(Rollback()).id != spec_.rollback_id)
+          return Status(MakeError(ErrorCode::kConflict, "the import into volume {} was rolled back",
+                                  volume_name_));
+        // The new id keeps out a session that restores the earlier target.
+        rollback = Rollback{loop_.GenerateRandom() | 1, snapshot_.id, record.layout.generation + 1};
+      }
     }
     if (!is_deleted) snapshot_ = *recorded;
     return Status();
@@ -354,6 +362,7 @@ Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster,
   std::deque<SnapshotCreation> creations;
   for (const std::string& name : spec.volume_names) creations.emplace_back(cluster, name, spec);
   status = co_await CommitMarkers(loop, creations);
+  if (status && spec.check_content) status = co_await spec.check_content();
   const CreationStep finish = [&status](SnapshotCreation& creation) {
     return creation.Finish(/*is_confirmed=*/status.has_value());
   };

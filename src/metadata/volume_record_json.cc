@@ -46,13 +46,13 @@ Handover ParseHandover(JsonView json) {
   return handover;
 }
 
-// A snapshot is the array [id, name, size_bytes, unix_time_s, source_id].
+// A snapshot is the array [id, name, size_bytes, unix_time_s, source_id, content_digest].
 Json FormatSnapshotSettings(const SnapshotSettings& settings) {
   Json json = {{"records", Json::array()}, {"request_generation", settings.request_generation}};
   for (const SnapshotRecord& snapshot : settings.records) {
-    json["records"].push_back(
-        Json::array({FormatId(snapshot.id), snapshot.name, snapshot.size_bytes,
-                     snapshot.unix_time_s, FormatId(snapshot.source_id)}));
+    json["records"].push_back(Json::array(
+        {FormatId(snapshot.id), snapshot.name, snapshot.size_bytes, snapshot.unix_time_s,
+         FormatId(snapshot.source_id), FormatId(snapshot.content_digest)}));
   }
   if (settings.requested_id != 0) json["requested_id"] = FormatId(settings.requested_id);
   if (settings.hold_duration_ms != 0) json["hold_duration_ms"] = settings.hold_duration_ms;
@@ -67,7 +67,8 @@ SnapshotSettings ParseSnapshotSettings(JsonView json) {
                                 .name = std::string(ParseString(snapshot.at(1))),
                                 .size_bytes = ParseUnsigned(snapshot.at(2)),
                                 .unix_time_s = static_cast<uint32_t>(ParseUnsigned(snapshot.at(3))),
-                                .source_id = ParseId(snapshot.at(4))});
+                                .source_id = ParseId(snapshot.at(4)),
+                                .content_digest = ParseId(snapshot.at(5))});
   }
   if (const auto id = FindField(json, "requested_id")) settings.requested_id = ParseId(*id);
   if (const auto duration = FindField(json, "hold_duration_ms"))

@@ -236,9 +236,11 @@ struct HashBlocksRequest : ReadBlocksRequest {
   // Empty, or the sender's copy of the only block in `ranges`. If that block is damaged and the
   // copy matches its stored salted hash, the reply has the copy's hash. Release 0.2 ignores it.
   std::vector<uint8_t> candidate_block;
+  uint64_t snapshot_id = 0;  // If it is not 0, the blocks are that snapshot's.
 
   static void VisitExtensions(auto& self, auto& visit) {
     visit(20, self.candidate_block);
+    visit(245, self.snapshot_id);
     visit(75, self.priority);
   }
 };

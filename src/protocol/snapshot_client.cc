@@ -108,6 +108,21 @@ Error GetCallError(const Status& status) {
   return status ? Error{ErrorCode::kUnavailable, "the volume has no other voter"} : status.error();
 }
 
+template <typename Request>
+Task<Result<BlockList>> ListFromMembers(StoreClient& client, std::vector<Member>& members,
+                                        Request request) {
+  std::optional<BlockList> list;
+  const auto take_reply = [&list, first_block = request.first_block](ListBlocksReply& reply) {
+    if (!IsValidBlockList(reply.blocks, first_block, kMaxVolumeBlocks)) return ReplyUse::kMalformed;
+    list = std::move(reply.blocks);
+    return ReplyUse::kComplete;
+  };
+  MemberCalls<Request> calls(client, members, request, take_reply);
+  const Status status = co_await calls.Run(kListHedgeDelay);
+  if (list) co_return std::move(*list);
+  co_return std::unexpected(GetCallError(status));
+}
+
 }  // namespace
 
 // A store delays a background read by its budget, which a second request would only use up.
@@ -135,16 +150,13 @@ Task<Result<BlockData>> ReadSnapshotFromMembers(StoreClient& client, std::vector
 Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,
                                                       std::vector<Member>& members,
                                                       ListSnapshotBlocksRequest request) {
-  std::optional<BlockList> list;
-  const auto take_reply = [&list, first_block = request.first_block](ListBlocksReply& reply) {
-    if (!IsValidBlockList(reply.blocks, first_block, kMaxVolumeBlocks)) return ReplyUse::kMalformed;
-    list = std::move(reply.blocks);
-    return ReplyUse::kComplete;
-  };
-  MemberCalls<ListSnapshotBlocksRequest> calls(client, members, request, take_reply);
-  const Status status = co_await calls.Run(kListHedgeDelay);
-  if (list) co_return std::move(*list);
-  co_return std::unexpected(GetCallError(status));
+  return ListFromMembers(client, members, request);
+}
+
+Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,
+                                                      std::vector<Member>& members,
+                                                      ListSnapshotChangesRequest request) {
+  return ListFromMembers(client, members, request);
 }
 
 }  // namespace walbd

@@ -8,7 +8,7 @@
 
 namespace walbd {
 
-// Both functions ask each of `members` in turn, and the next one too while a member is slow. One
+// The functions ask each of `members` in turn, and the next one too while a member is slow. One
 // that fails or is overtaken moves to the end of `members`, which concurrent calls may share. If no
 // member answers, they fail with kPermissionDenied after two such refusals, or else kUnavailable.
 
@@ -27,5 +27,8 @@ Task<Result<BlockData>> ReadSnapshotFromMembers(
 Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,
                                                       std::vector<Member>& members,
                                                       ListSnapshotBlocksRequest request);
+Task<Result<BlockList>> ListSnapshotBlocksFromMembers(StoreClient& client,
+                                                      std::vector<Member>& members,
+                                                      ListSnapshotChangesRequest request);
 
 }  // namespace walbd

@@ -21,6 +21,8 @@ struct SnapshotRecord {
   uint32_t unix_time_s = 0;  // Of the creation, or 0 if unknown.
   // The content id of the snapshot that an incremental import has copied to this one, or 0.
   uint64_t source_id = 0;
+  // A hash of the content, or 0 before a raw export. It identifies a volume imported from that.
+  uint64_t content_digest = 0;
 
   bool IsCreating() const { return size_bytes == 0; }
   // Snapshots with the same content id have the same content, in any volume of any cluster.
@@ -30,7 +32,10 @@ struct SnapshotRecord {
   static void VisitFields(auto& self, auto& visit) {
     visit(self.id, self.name, self.size_bytes, self.unix_time_s);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.source_id); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.source_id);
+    visit(2, self.content_digest);
+  }
 };
 
 // The snapshots that a volume is to have, as a part of its layout (journal/snapshots.md). It needs

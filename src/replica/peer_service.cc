@@ -128,6 +128,15 @@ Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksR
 }
 
 Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
+  if (request.snapshot_id != 0) {
+    ReadSnapshotRequest snapshot_request{{.ranges = std::move(request.ranges)},
+                                         request.snapshot_id};
+    const Result<ReadBlocksReply> read = co_await snapshots_.Answer(std::move(snapshot_request));
+    if (!read) co_return std::unexpected(read.error());
+    // A snapshot has the same content at every seq.
+    co_return HashBlocksReply{.commit_seq = request.min_commit_seq,
+                              .hashes = HashBlocks(read->data)};
+  }
   const std::vector<uint8_t> candidate = std::move(request.candidate_block);
   if (!candidate.empty() && (candidate.size() != kBlockSize || CountBlocks(request.ranges) != 1)) {
     co_return MakeError(ErrorCode::kInvalidArgument,

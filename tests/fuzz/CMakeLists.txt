@@ -23,4 +23,5 @@ walbd_add_fuzzer(vhost ../unit/gateway/memory_writer.cc ../unit/gateway/vhost_us
 walbd_add_fuzzer(request ${wire_sources})
 walbd_add_fuzzer(reply ${wire_sources})
 walbd_add_fuzzer(disk ${cluster_sources})
+walbd_add_fuzzer(difference ../../src/cli/volume/difference_format.cc)
 walbd_add_fuzzer(api ../../src/api/openapi.cc ../../src/api/request_parser.cc ${openapi_text_source})

@@ -9,6 +9,7 @@
 #include "cli/status/attachment_output.h"
 #include "cli/volume/settings_format.h"
 #include "config/config.h"
+#include "controller/assessment.h"
 
 namespace walbd {
 namespace {
@@ -39,6 +40,8 @@ void AppendVolume(const VolumeStatus& volume, std::string& text) {
   const std::optional<std::string> owner_name = GetOwnerName(volume);
   fields["owner"] = owner_name ? Json(*owner_name) : Json();
   AddAttachmentFields(volume, fields);
+  fields["snapshot_count"] = volume.record.layout.settings.snapshots.records.size();
+  fields["snapshot_allocated_bytes"] = CountSnapshotBytes(volume);
   fields["move"] = nullptr;
   if (const std::optional<ReplicaMove>& move = volume.record.move) {
     fields["move"] = {{"replica_id", FormatId(move->replica_id)},
@@ -185,7 +188,9 @@ Json ToJson(const VerifyReport& report) {
           {"damaged_block_count", report.damaged_block_count},
           {"repaired_block_count", report.repaired_block_count},
           {"unsettled_block_count", report.unsettled_block_count},
-          {"bad_blocks", report.bad_blocks}};
+          {"bad_blocks", report.bad_blocks},
+          {"compared_snapshot_count", report.compared_snapshot_count},
+          {"bad_snapshots", report.bad_snapshot_names}};
 }
 
 void PrintJson(const std::vector<VolumeStatus>& volumes) {

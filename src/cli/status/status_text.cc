@@ -12,6 +12,7 @@
 #include "cli/volume/settings_format.h"
 #include "config/config.h"
 #include "config/size.h"
+#include "controller/assessment.h"
 
 namespace walbd {
 namespace {
@@ -69,6 +70,19 @@ std::string FormatNodeCounts(const std::vector<NodeStatus>& nodes) {
       FormatOptionalCount(count_mode(&NodeMode::is_in_maintenance), "in maintenance"));
 }
 
+// Returns a line, or nothing if there is no snapshot.
+std::string FormatSnapshotSpace(std::span<const VolumeStatus> volumes) {
+  size_t snapshot_count = 0;
+  uint64_t size_bytes = 0;
+  for (const VolumeStatus& volume : volumes) {
+    snapshot_count += volume.record.layout.settings.snapshots.records.size();
+    size_bytes += CountSnapshotBytes(volume);
+  }
+  if (snapshot_count == 0) return "";
+  return fmt::format("Snapshots:   {}, with {} allocated for each copy\n", snapshot_count,
+                     FormatSize(size_bytes));
+}
+
 std::string FormatSpace(const std::vector<NodeStatus>& nodes) {
   StoreStatistics total;
   for (const NodeStatus& node : nodes) {
@@ -88,12 +102,12 @@ std::string FormatCounts(const ClusterStatus& cluster, const Diagnosis& diagnosi
   const auto is_live = [](const auto& gateway) { return gateway.is_live; };
   return fmt::format(
       "Health:      {}{}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
-      "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n",
+      "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n{}",
       GetHealthName(cluster.health), GetVmNote(diagnosis), summary.CountVolumes(Health::kOk),
       summary.CountVolumes(Health::kDegraded), summary.CountVolumes(Health::kUnavailable),
       FormatNodeCounts(cluster.nodes), std::ranges::count_if(cluster.gateways, is_live),
-      cluster.gateways.size(), cluster.controller_name.value_or("none"),
-      FormatSpace(cluster.nodes));
+      cluster.gateways.size(), cluster.controller_name.value_or("none"), FormatSpace(cluster.nodes),
+      FormatSnapshotSpace(cluster.volumes));
 }
 
 std::string FormatRepair(const Diagnosis& diagnosis) {
@@ -211,13 +225,13 @@ std::string FormatVolumeDetails(const VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
   const std::string text = fmt::format(
       "Name:        {}\nId:          {}\nSize:        {} ({} bytes)\nGeneration:  {}\n"
-      "Health:      {}{}\nOwner:       {}\n{}Settings:    {}\n\n",
+      "Health:      {}{}\nOwner:       {}\n{}Settings:    {}\n{}\n",
       layout.name, FormatId(layout.volume_id), FormatSize(layout.size_bytes), layout.size_bytes,
       layout.generation, GetHealthName(volume.health),
       volume.problem.empty() ? (HasAttachmentProblem(volume) ? std::string(kAttachmentNote) : "")
                              : ": " + volume.problem,
       GetOwnerName(volume).value_or("none"), FormatAttachmentDetails(volume),
-      FormatSettings(layout.settings, "default"));
+      FormatSettings(layout.settings, "default"), FormatSnapshotSpace({&volume, 1}));
   std::vector<TableRow> rows = {
       {"REPLICA", "NODE", "ADDRESS", "ROLE", "CONDITION", "COMMIT", "RESYNC"}};
   for (const MemberStatus& member : volume.members) {

@@ -3,6 +3,7 @@
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/volume/commands.h"
+#include "cli/volume/difference_import.h"
 #include "cli/volume/image_conversion.h"
 #include "cli/volume/image_transfer.h"
 #include "cli/volume/interruption.h"
@@ -23,11 +24,13 @@ struct ImageArguments {
   std::string name;
   std::string path;
   std::string snapshot_name;
+  std::string base_snapshot_name;
   std::optional<uint64_t> size_bytes;
   SettingsOptions settings;
   ConversionOptions conversion;
   bool may_overwrite = false;
   bool is_raw = false;
+  bool is_incremental = false;
 };
 
 std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes, TimePoint start_time) {
@@ -54,9 +57,15 @@ Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
 }
 
 // Returns the bytes of data. On success, `layout` becomes that of the complete volume.
-Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image, VolumeLayout& layout) {
+Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image,
+                            const PortableSnapshot* snapshot, VolumeLayout& layout) {
   Result<uint64_t> data_bytes = CopyImageToVolume(client, image, layout);
   if (!data_bytes) return data_bytes;
+  if (snapshot != nullptr) {
+    const auto created =
+        client.Run(CreateSnapshots, MakeImportedSnapshotSpec(layout.name, *snapshot));
+    if (!created) return std::unexpected(created.error());
+  }
   const auto mark_complete = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     settings.is_importing = false;
     if (volume.record.layout.volume_id == layout.volume_id) return {};
@@ -100,11 +109,17 @@ Result<std::unique_ptr<ImageSource>> OpenImage(const ImageArguments& arguments) 
   return file;
 }
 
-Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
+void PrintImport(const VolumeLayout& layout, uint64_t data_bytes, TimePoint start_time) {
+  PrintValue(layout, [&](const VolumeLayout& imported) {
+    return fmt::format("Imported {}\n", FormatSummary(imported, data_bytes, start_time));
+  });
+}
+
+// The new volume gets a copy of `snapshot`, unless that is null.
+Status ImportNewVolume(ClusterClient& client, const ImageArguments& arguments, ImageSource& image,
+                       const PortableSnapshot* snapshot) {
   const TimePoint start_time = ReadClock();
-  const Result<std::unique_ptr<ImageSource>> image = OpenImage(arguments);
-  if (!image) return std::unexpected(image.error());
-  const CreateVolumeOperation volume{arguments.name, RoundUp((*image)->GetSize(), kBlockSize),
+  const CreateVolumeOperation volume{arguments.name, RoundUp(image.GetSize(), kBlockSize),
                                      arguments.settings, /*is_importing=*/true};
   Status status = arguments.settings.ValidateForNewVolume();
   if (status) status = DeleteIncompleteImport(client, volume.name, std::nullopt);
@@ -113,17 +128,91 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   CatchInterruptions();
   Result<VolumeLayout> layout = client.Execute(volume);
   if (!layout) return std::unexpected(layout.error());
-  const Result<uint64_t> data_bytes = FillVolume(client, **image, *layout);
+  const Result<uint64_t> data_bytes = FillVolume(client, image, snapshot, *layout);
   if (data_bytes) {
-    PrintValue(*layout, [&](const VolumeLayout& imported) {
-      return fmt::format("Imported {}\n", FormatSummary(imported, *data_bytes, start_time));
-    });
+    PrintImport(*layout, *data_bytes, start_time);
     return {};
   }
   status = DeleteIncompleteImport(client, volume.name, layout->volume_id);
   if (status) return std::unexpected(data_bytes.error());
   return MakeError(data_bytes.error().code, "{}; the incomplete volume could not be deleted: {}",
                    data_bytes.error().message, status.error().message);
+}
+
+Status ImportDifference(ClusterClient& client, const ImageArguments& arguments) {
+  const TimePoint start_time = ReadClock();
+  const Result<std::unique_ptr<DifferenceFile>> file = DifferenceFile::Open(arguments.path);
+  if (!file) return std::unexpected(file.error());
+  const DifferenceHeader& header = (*file)->GetHeader();
+  Catalog catalog(client.GetAccess().metadata);
+  Status supported = client.GetLoop().RunTask(
+      catalog.RequireFormatVersion(kFeatureFormatVersion, "import --incremental"));
+  if (!supported) return supported;
+  if (!header.base) return ImportNewVolume(client, arguments, **file, &header.snapshot);
+  if (static_cast<const SettingsChange&>(arguments.settings) != SettingsChange()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "settings apply only to a new volume; use `walbd volume set {}`",
+                     arguments.name);
+  }
+  CatchInterruptions();
+  const Result<uint64_t> data_bytes = ApplyDifference(client, arguments.name, **file);
+  if (!data_bytes) return std::unexpected(data_bytes.error());
+  const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(arguments.name));
+  if (!record) return std::unexpected(record.error());
+  PrintImport(record->layout, *data_bytes, start_time);
+  return {};
+}
+
+Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
+  if (arguments.is_incremental) return ImportDifference(client, arguments);
+  const Result<std::unique_ptr<ImageSource>> image = OpenImage(arguments);
+  if (!image) return std::unexpected(image.error());
+  return ImportNewVolume(client, arguments, **image, nullptr);
+}
+
+// Sets the size of `layout` to that of the snapshot.
+Result<uint64_t> ExportSnapshot(ClusterClient& client, const ImageArguments& arguments,
+                                bool has_quorum, VolumeLayout& layout) {
+  const Result<SnapshotRecord> snapshot = FindSnapshot(layout, arguments.snapshot_name);
+  if (!snapshot) return std::unexpected(snapshot.error());
+  std::optional<SnapshotRecord> base;
+  if (!arguments.base_snapshot_name.empty()) {
+    const Result<SnapshotRecord> found = FindSnapshot(layout, arguments.base_snapshot_name);
+    if (!found) return std::unexpected(found.error());
+    base = *found;
+    if (layout.settings.snapshots.FindById(found->id) >=
+        layout.settings.snapshots.FindById(snapshot->id)) {
+      return MakeError(ErrorCode::kInvalidArgument, "--since {} is not older than snapshot {}",
+                       found->name, snapshot->name);
+    }
+  }
+  const bool is_difference = base || arguments.is_incremental;
+  const Result<std::unique_ptr<ImageWriter>> file = ImageWriter::Create(
+      arguments.path, is_difference ? 0 : snapshot->size_bytes, arguments.may_overwrite);
+  if (!file) return std::unexpected(file.error());
+  ContentDigest digest;
+  Result<uint64_t> data_bytes =
+      is_difference ? CopySnapshotToDifference(client, layout, *snapshot, base, **file)
+                    : CopySnapshotToImage(client, layout, *snapshot, **file, digest);
+  layout.size_bytes = snapshot->size_bytes;
+  if (!data_bytes || is_difference || snapshot->content_digest != 0) return data_bytes;
+  const Status recorded = has_quorum
+                              ? client.Run(RecordSnapshotIdentity, layout.name, snapshot->id,
+                                           uint64_t{0}, digest.GetValue())
+                              : MakeError(ErrorCode::kUnavailable, "the volume has no quorum");
+  if (!recorded) {
+    fmt::print(stderr, "note: the image cannot be the base of an incremental import: {}\n",
+               recorded.error().message);
+  }
+  return data_bytes;
+}
+
+Result<uint64_t> ExportVolume(ClusterClient& client, const ImageArguments& arguments,
+                              VolumeLayout& layout) {
+  const Result<std::unique_ptr<ImageWriter>> image =
+      ImageWriter::Create(arguments.path, layout.size_bytes, arguments.may_overwrite);
+  if (!image) return std::unexpected(image.error());
+  return CopyVolumeToImage(client, layout, **image);
 }
 
 Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
@@ -142,21 +231,13 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   }
   const Result<VolumeStatus> volume = client.Run(GetVisibleVolumeStatus, arguments.name);
   if (!volume) return std::unexpected(volume.error());
-  Result<SnapshotRecord> snapshot;
-  if (is_snapshot) {
-    snapshot = FindSnapshot(*layout, arguments.snapshot_name);
-    if (!snapshot) return std::unexpected(snapshot.error());
-    layout->size_bytes = snapshot->size_bytes;
-  } else if (!HasQuorum(*volume, CanVote)) {
+  const bool has_quorum = HasQuorum(*volume, CanVote);
+  if (!is_snapshot && !has_quorum)
     fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);
-  }
   CatchInterruptions();
-  const Result<std::unique_ptr<ImageWriter>> image =
-      ImageWriter::Create(arguments.path, layout->size_bytes, arguments.may_overwrite);
-  if (!image) return std::unexpected(image.error());
   const Result<uint64_t> data_bytes = is_snapshot
-                                          ? CopySnapshotToImage(client, *layout, *snapshot, **image)
-                                          : CopyVolumeToImage(client, *layout, **image);
+                                          ? ExportSnapshot(client, arguments, has_quorum, *layout)
+                                          : ExportVolume(client, arguments, *layout);
   if (!data_bytes) return std::unexpected(data_bytes.error());
   if (IsJsonOutput()) {
     PrintJson(ToJson(*layout));
@@ -191,8 +272,8 @@ void AddFormatOptions(CLI::App& command, ImageArguments& arguments) {
 void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<ImageArguments>();
   CLI::App& import_command = *volume.add_subcommand("import", "Create a volume from a disk image");
-  CLI::App& export_command =
-      *volume.add_subcommand("export", "Copy a volume that is not attached to a raw image");
+  CLI::App& export_command = *volume.add_subcommand(
+      "export", "Copy a snapshot, or a volume that is not attached, to a file");
   SetClusterAction(command_line, import_command, arguments, RunImport);
   SetClusterAction(command_line, export_command, arguments, RunExport);
   for (CLI::App* command : {&import_command, &export_command}) {
@@ -213,6 +294,18 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   AddNameOption(export_command, "--snapshot", arguments->snapshot_name, "snapshot",
                 "Export this snapshot. The volume may be attached")
       ->type_name("NAME");
+  AddNameOption(export_command, "--since", arguments->base_snapshot_name, "snapshot",
+                "Write a difference file with the changes since this older snapshot")
+      ->type_name("NAME")
+      ->needs("--snapshot");
+  export_command
+      .add_flag("--incremental", arguments->is_incremental,
+                "Write a difference file, which without --since has the whole snapshot")
+      ->needs("--snapshot");
+  import_command
+      .add_flag("--incremental", arguments->is_incremental,
+                "Apply a difference file, and create its snapshot")
+      ->excludes("--size", "--format", "--raw");
   export_command.add_flag("--overwrite", arguments->may_overwrite,
                           "Replace an existing file, or write to a block device");
 }

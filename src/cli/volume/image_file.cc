@@ -282,6 +282,11 @@ Status ImageWriter::Write(const ImageExtent& extent) {
   return {};
 }
 
+Status ImageWriter::Append(ByteSpan bytes) {
+  size_bytes_ += bytes.size();
+  return WriteFully(bytes);
+}
+
 Status ImageWriter::AdvanceTo(uint64_t offset) {
   WALBD_CHECK(offset >= offset_);
   if (offset == offset_) return {};

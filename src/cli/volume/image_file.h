@@ -97,6 +97,8 @@ class ImageWriter {
   Status SetSize(uint64_t size_bytes);
   // Extents are whole blocks in ascending order. What lies between them reads as zeros.
   Status Write(const ImageExtent& extent);
+  // Extends a file that is no image, and whose size is 0 at first. It excludes Write.
+  Status Append(ByteSpan bytes);
   // Completes the image and makes it durable.
   Status Finish();
 

@@ -5,6 +5,8 @@
 #include <bit>
 #include <set>
 
+#include "cli/volume/difference_format.h"
+
 namespace walbd {
 namespace {
 
@@ -113,6 +115,11 @@ std::optional<ImageFormat> DetectImageFormat(const ImageEnds& ends) {
 }
 
 Status CheckImageIsRaw(const std::string& path, const ImageEnds& ends) {
+  if (ends.header.starts_with(kDifferenceMagic)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'{}' is a difference file, not a raw image: import it with --incremental",
+                     path);
+  }
   const std::optional<ImageFormat> format = DetectImageFormat(ends);
   if (!format) return {};
   const std::string remedy =

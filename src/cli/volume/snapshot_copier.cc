@@ -89,12 +89,12 @@ SnapshotCopier::SnapshotCopier(ClusterClient& client, const VolumeLayout& layout
 // It keeps the members if etcd does not answer.
 Task<Status> SnapshotCopier::HandleFailure(SnapshotSource::Failure failure) {
   if (Status status = CheckInterruption(); !status) co_return status;
-  if (failure.elapsed >= kSnapshotReadTimeout ||
+  const TimePoint now = client_.GetLoop().GetTime();
+  if (std::min(failure.elapsed, now - last_batch_time_) >= kSnapshotReadTimeout ||
       failure.error.code == ErrorCode::kPermissionDenied) {
     co_return MakeError(failure.error.code, "cannot read snapshot {} of volume {}: {}",
                         snapshot_.name, volume_name_, failure.error.message);
   }
-  const TimePoint now = client_.GetLoop().GetTime();
   if (now < next_refresh_time_) co_return Status();
   next_refresh_time_ = now + kMemberRefreshInterval;
   Catalog catalog(client_.GetAccess().metadata);
@@ -127,7 +127,8 @@ Status SnapshotCopier::CopyListedBlocks(const PageLister& list_page, uint64_t en
     const Result<BlockData> data = batch->data.value_or(BlockData());
     if (!data) return std::unexpected(data.error());
     Status status = CheckInterruption();
-    if (status) status = on_batch(batch->ranges, *data);
+    if (status) status = on_batch(SplitIntoRuns(batch->ranges, *data));
+    last_batch_time_ = client_.GetLoop().GetTime();
     if (!status) return status;
   }
 }

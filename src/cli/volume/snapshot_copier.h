@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/cluster_client.h"
+#include "protocol/block_ranges.h"
 #include "writer/snapshot_content.h"
 
 namespace walbd {
@@ -15,9 +16,8 @@ namespace walbd {
 // after an interruption, after the snapshot's deletion, and if no replica answers for a minute.
 class SnapshotCopier {
  public:
-  // `data` has the blocks of `ranges`, of which none is damaged.
-  using BatchHandler =
-      std::function<Status(std::span<const BlockRange> ranges, const BlockData& data)>;
+  // There are 1 to kMaxReadBlocks blocks in a batch.
+  using BatchHandler = std::function<Status(std::span<const BlockRun> runs)>;
   // Returns a page of blocks that starts at `first_block`.
   using PageLister = std::function<Task<Result<BlockList>>(uint64_t first_block)>;
 
@@ -40,6 +40,7 @@ class SnapshotCopier {
   TaskGroup lookups_;
   SnapshotContent source_;
   TimePoint next_refresh_time_;
+  TimePoint last_batch_time_;  // No request runs while a handler blocks.
 };
 
 }  // namespace walbd

@@ -181,6 +181,8 @@ Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
 std::string FormatVerifyReport(const VerifyReport& report) {
   std::string compared = fmt::format("Compared {} blocks ({})", report.compared_block_count,
                                      FormatSize(report.compared_block_count * kBlockSize));
+  if (report.compared_snapshot_count > 0)
+    compared += fmt::format(" of the volume and its {} snapshots", report.compared_snapshot_count);
   if (report.repaired_block_count > 0) {
     compared +=
         fmt::format(" and repaired a damaged copy of {} of them", report.repaired_block_count);
@@ -189,11 +191,13 @@ std::string FormatVerifyReport(const VerifyReport& report) {
     compared += fmt::format(", except {} that changed too often", report.unsettled_block_count);
   }
   if (report.IsIdentical()) return compared + ": the replicas are identical\n";
-  return fmt::format(
-      "{}: {} differ, {} are damaged\n"
-      "First affected blocks: {}\n",
-      compared, report.differing_block_count, report.damaged_block_count,
-      fmt::join(report.bad_blocks, " "));
+  std::string text = fmt::format("{}: {} differ, {} are damaged\n", compared,
+                                 report.differing_block_count, report.damaged_block_count);
+  if (!report.bad_blocks.empty())
+    text += fmt::format("First affected blocks: {}\n", fmt::join(report.bad_blocks, " "));
+  if (!report.bad_snapshot_names.empty())
+    text += fmt::format("Affected snapshots: {}\n", fmt::join(report.bad_snapshot_names, " "));
+  return text;
 }
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {

@@ -20,7 +20,7 @@ constexpr Duration kStallReportInterval = 10s;
 VolumeSession::VolumeSession(ClusterClient& client) : client_(client), changed_(client.GetLoop()) {}
 
 Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owner_name,
-                             bool is_read_only) {
+                             bool is_read_only, uint64_t rollback_id) {
   UringLoop& loop = client_.GetLoop();
   Result<std::unique_ptr<BackgroundLoopRunner>> runner = BackgroundLoopRunner::Start(loop);
   if (!runner) return std::unexpected(runner.error());
@@ -33,6 +33,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
                           .owner_name = identity.IsNamedGateway() ? identity.name : owner_name,
                           .expects_writes = !is_read_only};
     options.ancestor_access.find_layout = MakeLayoutLookup(client_.GetAccess().metadata, lookups_);
+    options.rollback_id = rollback_id;
     options.on_attached = [this] {
       is_attached_ = true;
       changed_.NotifyAll();
@@ -50,6 +51,18 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
     }
     loop.RunTask(Sleep(loop, kSessionPollInterval));
   }
+}
+
+// A read confirms the epoch with a quorum, and a writer that has lost the volume stops instead.
+Task<Status> VolumeSession::ConfirmOwnership() {
+  const auto is_read = std::make_shared<bool>();
+  writer_->Read(0, kBlockSize, [this, is_read](const Result<BufferList>& data) {
+    *is_read = true;
+    OnRequestDone(data ? Status() : std::unexpected(data.error()));
+  });
+  const std::function<bool()> is_done = [is_read] { return *is_read; };
+  co_await HandleEventsUntil(is_done);
+  co_return status_;
 }
 
 void VolumeSession::OnRequestDone(const Status& status) {

@@ -18,9 +18,13 @@ class VolumeSession {
   explicit VolumeSession(ClusterClient& client);
 
   // Fails with kConflict if another session or a recorded VM has the volume.
-  Status Attach(const VolumeLayout& layout, const std::string& owner_name, bool is_read_only);
+  Status Attach(const VolumeLayout& layout, const std::string& owner_name, bool is_read_only,
+                uint64_t rollback_id = 0);
   // Valid after Attach.
   Writer& GetWriter() { return *writer_; }
+
+  // Succeeds if no other session has written to the volume since Attach.
+  Task<Status> ConfirmOwnership();
 
   // Every request's callback calls this.
   void OnRequestDone(const Status& status);

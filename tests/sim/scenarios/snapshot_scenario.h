@@ -38,11 +38,11 @@ class SnapshotScenario : public Scenario {
     return GetSimulation().RunTask(snapshots_.Read(snapshot, GetMember(node_index)));
   }
   // Flips a bit in each copy of `block` on the node's disk.
-  void DamageCopies(size_t node_index, uint64_t block) {
+  void DamageCopies(size_t node_index, uint64_t block, uint64_t offset_in_block = 100) {
     Disk& disk = GetNode(node_index).GetDisk();
     for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
       const uint64_t tag = ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize));
-      if (tag != 0 && GetTaggedBlock(tag) == block) disk.FlipBit(offset + 100);
+      if (tag != 0 && GetTaggedBlock(tag) == block) disk.FlipBit(offset + offset_in_block);
     }
   }
 

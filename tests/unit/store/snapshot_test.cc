@@ -221,6 +221,25 @@ TEST(SnapshotTest, FullStoreAdmitsADiscardOfHolesAndPreservedBlocks) {
   EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
 }
 
+TEST(SnapshotTest, DeletionAfterAnOverwriteAndADiscardFreesSpaceAndTakesNone) {
+  constexpr BlockRange kAllBlocks{0, 3 * kExtentBlocks};
+  SnapshotHarness harness(kAllBlocks.count, {.device_size = 136 * kMiB});
+  harness.Write(kAllBlocks, 10000);
+  harness.Mark(1);
+  harness.Write(kAllBlocks, 20000);
+  harness.Mark(2);
+  harness.Commit(MakeZero(kAllBlocks));
+  harness.Settle();
+  const StoreStatistics before = harness.store->GetStatistics();
+  harness.Delete(1);
+  harness.Settle();
+  const StoreStatistics after = harness.store->GetStatistics();
+  EXPECT_EQ(after.flushed_bytes, before.flushed_bytes);
+  EXPECT_EQ(before.allocated_bytes - after.allocated_bytes, 4 * kExtentSize);
+  EXPECT_EQ(harness.ReadSnapshot(2, kAllBlocks), MakeTagRun(20000, kAllBlocks.count));
+  EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_out_of_space"), 0U);
+}
+
 TEST(SnapshotTest, DamagedAndUnreadableBlocksStayDamagedUntilTheyAreRepaired) {
   SnapshotHarness harness(kExtentBlocks);
   harness.Write({0, 4}, 100);
