@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "metadata/records.h"
+#include "protocol/admin_messages.h"
 
 namespace walbd {
 namespace {
