@@ -53,6 +53,9 @@ Task<Result<MoveContext>> PrepareMove(ClusterAccess cluster, std::string name) {
   Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
   if (status = CheckMovable(*inspection); !status) co_return std::unexpected(status.error());
+  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  inspection->topology = std::move(*topology);
   SurveyRequests requests = RequestAllReplicas(inspection->topology);
   const Survey survey =
       co_await SurveyStores(cluster.stores, inspection->topology, std::move(requests));

@@ -433,21 +433,4 @@ std::string DescribeMember(const MemberStatus& member) {
   return text;
 }
 
-Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record) {
-  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
-  if (!topology) co_return std::unexpected(topology.error());
-  SurveyRequests requests = RequestMembers(record.layout);
-  Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
-  co_await ConfirmFollowers(cluster.stores, *topology, survey);
-  VolumeStatus status = AssessVolume(record, *topology, survey);
-  co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
-}
-
-Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name) {
-  Catalog catalog(cluster.metadata);
-  const Result<VolumeRecord> record = co_await catalog.GetVolume(std::move(name));
-  if (!record) co_return std::unexpected(record.error());
-  co_return co_await InspectRecord(cluster, *record);
-}
-
 }  // namespace walbd

@@ -83,12 +83,12 @@ bool IsLayoutCommitted(const VolumeStatus& volume);
 std::string DescribeMember(const MemberStatus& member);
 
 struct VolumeInspection {
-  Topology topology;
+  Topology topology;  // After InspectVolume, it may have only the nodes of the members.
   Survey survey;
   VolumeStatus status;
 };
 
-// Asks the members of `record`.
+// Asks the members of `record`. The result has the whole topology.
 Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record);
 // Reads a volume's record, in any state, and asks its members.
 Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name);

@@ -21,7 +21,7 @@ constexpr size_t kMaxRereadRecords = 64;
 constexpr size_t kMaxReassessedVolumes = 256;
 constexpr int kMaxReassessmentRounds = 5;
 constexpr Duration kReassessmentBackoff = 25ms;
-// From the opening of the connections. It leaves time to print the status within 1 s.
+// From the start of the probe. It leaves time to print the status within 1 s.
 constexpr Duration kStoreTimeout = 700ms;
 
 StoreStatus GetStoreStatus(const StoreRecord& record, const std::string& node_name,
@@ -186,15 +186,6 @@ Task<> ReassessVolumes(ClusterAccess cluster, const Topology& topology,
                            reassess_volume);
 }
 
-// The handshakes then run on their own thread while this one lists the volumes.
-Task<> OpenStoreConnections(ClusterAccess cluster) {
-  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
-  if (!topology) co_return;
-  for (const auto& [store_id, location] : topology->GetStores()) {
-    if (location.record.failure.empty()) cluster.stores.OpenConnection(location.record.store);
-  }
-}
-
 Task<Result<CatalogStatus>> ReadCatalogStatus(KeyValueStore& metadata, const ClusterStatus& cluster,
                                               const Topology& topology, const Survey& survey) {
   const Result<CatalogState> state = co_await ReadCatalogState(metadata);
@@ -237,7 +228,11 @@ Health GetServiceHealth(const ClusterStatus& cluster) {
 Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name) {
   Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
-  co_await ReassessVolume(cluster, inspection->topology, inspection->status);
+  if (MayBeChangingLayout(inspection->status)) {
+    const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+    if (!topology) co_return std::unexpected(topology.error());
+    co_await ReassessVolume(cluster, *topology, inspection->status);
+  }
   const Status assessed = co_await FetchDependentHealth(cluster, inspection->status);
   if (!assessed) co_return std::unexpected(assessed.error());
   Catalog catalog(cluster.metadata);
@@ -260,18 +255,16 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   auto alarms = co_await cluster.metadata.ListAlarms();
   // Some releases of etcd answer only its root role.
   if (!alarms && IsTransient(alarms.error())) co_return std::unexpected(alarms.error());
-  co_await OpenStoreConnections(cluster);
-  const EventLoop& loop = cluster.stores.GetLoop();
-  const TimePoint store_deadline = loop.GetTime() + kStoreTimeout;
+  const Result<Topology> probed_topology = co_await ReadTopology(cluster.metadata);
+  if (!probed_topology) co_return std::unexpected(probed_topology.error());
+  StoreProbe probe(cluster.stores, *probed_topology, kStoreTimeout);
   // Volumes, then nodes, then stores: each refers only to what the next already has.
   const auto records = co_await catalog.ListVolumes();
   if (!records) co_return std::unexpected(records.error());
   const auto nodes = co_await catalog.ListNodes();
   if (!nodes) co_return std::unexpected(nodes.error());
   const Topology topology(*nodes);
-  SurveyRequests requests = RequestAllReplicas(topology);
-  Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests),
-                                        store_deadline - loop.GetTime());
+  Survey survey = co_await probe.SurveyAllReplicas(topology);
   co_await ConfirmFollowers(cluster.stores, topology, survey);
 
   ClusterStatus status{.controller_name = std::move(*controller_name),

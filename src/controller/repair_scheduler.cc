@@ -79,6 +79,7 @@ Task<> RepairScheduler::RunSurveys() {
     {
       const Survey survey =
           co_await SurveyStores(cluster_.stores, cache_.GetTopology(), std::move(requests));
+      fault_monitor_.OnSurvey(survey, GetSurveyInterval(kIdleVolumesPerSecond));
       const bool is_confirmed = cache_.GetLossReports().empty();
       // It comes first, so that a volume which it deletes again is not repaired.
       co_await epoch_keeper_.TryConfirmCatalog(survey);
@@ -97,14 +98,15 @@ Task<> RepairScheduler::RunSurveys() {
   }
 }
 
+Duration RepairScheduler::GetSurveyInterval(size_t volumes_per_second) const {
+  return Duration(1s) * std::ssize(cache_.GetVolumes()) / static_cast<int64_t>(volumes_per_second);
+}
+
 TimePoint RepairScheduler::GetNextSurveyTime(TimePoint last_start_time) const {
-  const size_t volumes_per_second =
-      loop_.GetTime() < busy_until_ ? kBusyVolumesPerSecond : kIdleVolumesPerSecond;
-  const auto volume_count = static_cast<int64_t>(cache_.GetVolumes().size());
-  const Duration interval =
-      std::max(options_.survey_interval,
-               Duration(1s) * volume_count / static_cast<int64_t>(volumes_per_second));
-  return std::min(last_start_time + interval, next_timeout_time_);
+  const Duration interval = GetSurveyInterval(
+      loop_.GetTime() < busy_until_ ? kBusyVolumesPerSecond : kIdleVolumesPerSecond);
+  return std::min(last_start_time + std::max(options_.survey_interval, interval),
+                  next_timeout_time_);
 }
 
 // A node without members does not count, so that retired nodes never add up to a mass outage.

@@ -9,6 +9,7 @@
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
 #include "controller/epoch_keeper.h"
+#include "controller/fault_monitor.h"
 #include "controller/garbage_collector.h"
 #include "controller/maintenance_timer.h"
 #include "controller/move_planner.h"
@@ -60,6 +61,7 @@ class RepairScheduler {
   void SurveyFrequently();
   void DelayRebalancing();
   Task<> RunSurveys();
+  Duration GetSurveyInterval(size_t volumes_per_second) const;
   TimePoint GetNextSurveyTime(TimePoint last_start_time) const;
   void TrackOutages(const Survey& survey);
   void TrackFlaps(const Survey& survey);
@@ -105,6 +107,7 @@ class RepairScheduler {
   RepairContext context_;
   GarbageCollector garbage_collector_;
   EpochKeeper epoch_keeper_{cluster_, cache_};
+  FaultMonitor fault_monitor_{cluster_.stores, cache_, [this] { SurveyFrequently(); }};
   MaintenanceTimer maintenance_timer_{cluster_.metadata};
   // Each volume at most once, and none that is running more than a layout update.
   std::vector<QueuedRepair> queue_;

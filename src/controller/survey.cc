@@ -70,6 +70,8 @@ absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
   return volume_ids;
 }
 
+}  // namespace
+
 // The requests of one survey. Destroying it cancels those that have not ended.
 class StoreQueries {
  public:
@@ -80,13 +82,20 @@ class StoreQueries {
         live_node_timeout_(live_node_timeout),
         request_ended_(loop_) {}
 
-  void Start(const StoreLocation& location, GetStatusRequest request) {
-    const StoreAddress& store = location.record.store;
-    survey_.replies.insert_or_assign(
-        store.store_id, MakeError(ErrorCode::kTimeout, "store at {}: no reply", store.address));
-    live_request_count_ += location.is_node_live ? 1 : 0;
-    requests_.Spawn(FetchStatus(store, std::move(request), location.is_node_live));
+  void Start(const Topology& topology, SurveyRequests requests) {
+    for (auto& [store_id, request] : requests) {
+      const StoreLocation* location = topology.FindStore(store_id);
+      if (location == nullptr || !location->record.failure.empty()) continue;
+      const StoreAddress& store = location->record.store;
+      survey_.replies.insert_or_assign(
+          store_id, MakeError(ErrorCode::kTimeout, "store at {}: no reply", store.address));
+      live_request_count_ += location->is_node_live ? 1 : 0;
+      pending_stores_.insert(store);
+      requests_.Spawn(FetchStatus(store, std::move(request), location->is_node_live));
+    }
   }
+
+  bool IsPending(const StoreAddress& store) const { return pending_stores_.contains(store); }
 
   Task<> WaitForReplies() {
     while (requests_.GetTaskCount() > 0 && loop_.GetTime() < GetDeadline()) {
@@ -116,6 +125,7 @@ class StoreQueries {
           MakeError(ErrorCode::kUnavailable, "store at {}: {}", store.address, reply->device_fault);
     }
     survey_.replies.at(store.store_id) = std::move(reply);
+    pending_stores_.erase(store);
     live_request_count_ -= is_node_live ? 1 : 0;
     request_ended_.NotifyAll();
   }
@@ -127,11 +137,10 @@ class StoreQueries {
   const TimePoint start_time_ = loop_.GetTime();
   std::optional<TimePoint> last_reply_time_;
   size_t live_request_count_ = 0;  // In flight, to nodes that hold a lease.
+  std::set<StoreAddress> pending_stores_;
   Condition request_ended_;
   TaskGroup requests_;
 };
-
-}  // namespace
 
 const GetStatusReply* Survey::FindReply(uint64_t store_id) const {
   const auto reply = replies.find(store_id);
@@ -197,12 +206,42 @@ Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyR
                           Duration live_node_timeout) {
   Survey survey;
   StoreQueries queries(client, survey, live_node_timeout);
-  for (auto& [store_id, request] : requests) {
-    const StoreLocation* location = topology.FindStore(store_id);
-    if (location == nullptr || !location->record.failure.empty()) continue;
-    queries.Start(*location, std::move(request));
-  }
+  queries.Start(topology, std::move(requests));
   co_await queries.WaitForReplies();
+  co_return survey;
+}
+
+StoreProbe::StoreProbe(StoreClient& client, const Topology& topology, Duration live_node_timeout)
+    : client_(client),
+      live_node_timeout_(live_node_timeout),
+      queries_(std::make_unique<StoreQueries>(client, survey_, live_node_timeout)) {
+  queries_->Start(topology, RequestStatistics(topology));
+}
+
+StoreProbe::~StoreProbe() = default;
+
+Task<Survey> StoreProbe::SurveyAllReplicas(const Topology& topology) {
+  SurveyRequests remaining_requests = RequestAllReplicas(topology);
+  const auto take_requests = [&] {
+    SurveyRequests requests;
+    for (const auto& [store_id, location] : topology.GetStores()) {
+      if (!queries_->IsPending(location.record.store))
+        requests.insert(remaining_requests.extract(store_id));
+    }
+    return requests;
+  };
+  Survey survey;
+  StoreQueries queries(client_, survey, live_node_timeout_);
+  queries.Start(topology, take_requests());
+  co_await queries.WaitForReplies();
+  // It comes second, because the caller may have kept the loop from reading the probe's replies.
+  co_await queries_->WaitForReplies();
+  StoreQueries late_queries(client_, survey, live_node_timeout_);
+  late_queries.Start(topology, take_requests());
+  co_await late_queries.WaitForReplies();
+  for (const auto& [store_id, request] : remaining_requests)
+    survey.replies.emplace(store_id, survey_.replies.at(store_id));
+  queries_.reset();
   co_return survey;
 }
 

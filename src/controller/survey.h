@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,26 @@ inline constexpr Duration kSurveyTimeout = 2s;
 // `topology` is read only until the task first suspends.
 Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests,
                           Duration live_node_timeout = kSurveyTimeout);
+
+class StoreQueries;
+
+// Asks every store for its statistics ahead of a survey. The handshakes, and the wait for stores
+// that do not answer, then overlap what the caller does meanwhile.
+class StoreProbe {
+ public:
+  StoreProbe(StoreClient& client, const Topology& topology, Duration live_node_timeout);
+  ~StoreProbe();
+
+  // Like SurveyStores for RequestAllReplicas. A store that is silent from the construction until
+  // the timeout is not asked again. It may be called once.
+  Task<Survey> SurveyAllReplicas(const Topology& topology);
+
+ private:
+  StoreClient& client_;
+  const Duration live_node_timeout_;
+  Survey survey_;
+  std::unique_ptr<StoreQueries> queries_;
+};
 
 // A replica that was paused reports kFollowing until it notices that its writer left it behind.
 // This asks again each follower that had not reached a peer's commit seq, and changes its state to

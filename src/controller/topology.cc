@@ -5,6 +5,9 @@
 #include <set>
 #include <tuple>
 
+#include "metadata/keys.h"
+#include "metadata/node_modes.h"
+
 namespace walbd {
 namespace {
 
@@ -19,6 +22,37 @@ NodeMode CombineModes(NodeMode node_mode, NodeMode store_mode) {
       store_mode.keeps_racks_distinct && (!node_mode.is_draining || node_mode.keeps_racks_distinct);
   node_mode.is_draining = true;
   return node_mode;
+}
+
+// Returns the live nodes that have last published the progress of the members' stores.
+Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& metadata,
+                                                                 VolumeLayout layout) {
+  std::vector<std::string> publisher_keys;
+  publisher_keys.reserve(layout.members.size());
+  for (const Member& member : layout.members)
+    publisher_keys.push_back(keys::GetPublisherKey(member.store.store_id));
+  const auto publishers = co_await metadata.ReadKeys(std::move(publisher_keys));
+  if (!publishers) co_return std::unexpected(publishers.error());
+  std::set<std::string> names;
+  for (const KeyValue& publisher : *publishers) names.insert(publisher.value);
+  std::vector<std::string> node_keys;
+  for (const std::string& name : names) {
+    node_keys.push_back(keys::kNodePrefix + name);
+    node_keys.push_back(keys::kLiveNodePrefix + name);
+  }
+  const auto entries = co_await metadata.ReadKeys(std::move(node_keys));
+  if (!entries) co_return std::unexpected(entries.error());
+  const Result<NodeModeTable> modes = co_await ReadNodeModes(metadata);
+  if (!modes) co_return std::unexpected(modes.error());
+  std::vector<Registered<NodeRecord>> nodes;
+  for (size_t index = 0; index < entries->size(); index += 2) {
+    if (entries->at(index + 1).revision == 0) continue;
+    Result<NodeRecord> node = DecodeRecord<NodeRecord>(entries->at(index));
+    if (!node) co_return std::unexpected(node.error());
+    modes->ApplyModes(*node);
+    nodes.push_back({std::move(*node), /*is_live=*/true});
+  }
+  co_return nodes;
 }
 
 }  // namespace
@@ -83,6 +117,20 @@ Task<Result<Topology>> ReadTopology(KeyValueStore& metadata) {
   const auto nodes = co_await catalog.ListNodes();
   if (!nodes) co_return std::unexpected(nodes.error());
   co_return Topology(*nodes);
+}
+
+// A node claims a store before it lists it, so no other node prevails over a live publisher. A
+// gateway's certificate may not read the publisher keys.
+Task<Result<Topology>> ReadMemberTopology(KeyValueStore& metadata, VolumeLayout layout) {
+  const auto nodes = co_await ReadPublishers(metadata, layout);
+  if (!nodes && IsTransient(nodes.error())) co_return std::unexpected(nodes.error());
+  Topology topology = nodes ? Topology(*nodes) : Topology();
+  const auto is_located = [&topology](const Member& member) {
+    const StoreLocation* location = topology.FindStore(member.store.store_id);
+    return location != nullptr && location->record.failure.empty();
+  };
+  if (std::ranges::all_of(layout.members, is_located)) co_return topology;
+  co_return co_await ReadTopology(metadata);
 }
 
 }  // namespace walbd

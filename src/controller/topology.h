@@ -63,5 +63,8 @@ class Topology {
 };
 
 Task<Result<Topology>> ReadTopology(KeyValueStore& metadata);
+// Returns at least the nodes of the members of `layout`. It reads no other node while each member
+// is on a working store of a live node.
+Task<Result<Topology>> ReadMemberTopology(KeyValueStore& metadata, VolumeLayout layout);
 
 }  // namespace walbd

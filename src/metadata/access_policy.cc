@@ -221,6 +221,14 @@ Task<Status> SynchronizeAccounts(KeyValueStore& store, EtcdOptions options,
   co_return status;
 }
 
+// etcd cannot lose its data without ending every watch, and an idle watch costs no requests.
+Task<> WaitForInterruption(KeyValueStore& store) {
+  const Result<RangePage> page = co_await store.ReadPrefix(keys::kCluster);
+  if (!page || page->entries.empty()) co_return;
+  WatchHandler ignore_event = [](const WatchEvent& /*event*/) {};
+  co_await store.Watch(keys::kCluster, page->revision, std::move(ignore_event));
+}
+
 Task<bool> IsFirstLiveNode(KeyValueStore& store, std::string node_name) {
   const Result<RangePage> page = co_await store.ReadPrefix(keys::kLiveNodePrefix);
   co_return page && !page->entries.empty() &&
@@ -243,7 +251,9 @@ Task<> RestoreLostAccessPolicy(KeyValueStore& store, EtcdOptions options, std::s
     co_await Sleep(store.GetLoop(), kLossCheckInterval);
     const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
     const bool is_absent = !cluster_id && cluster_id.error().code == ErrorCode::kNotFound;
-    if (!std::exchange(was_absent, is_absent) || !is_absent) continue;
+    const bool is_lost = std::exchange(was_absent, is_absent) && is_absent;
+    if (cluster_id) co_await WaitForInterruption(store);
+    if (!is_lost) continue;
     const bool is_first = co_await IsFirstLiveNode(store, node_name);
     if (!is_first) continue;
     const Result<RecordedCertificates> certificates = co_await ReadCertificates(store);

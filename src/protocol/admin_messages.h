@@ -138,9 +138,14 @@ struct GetStatusRequest {
   std::optional<std::vector<uint64_t>> replica_ids;  // Absent for every replica.
   // If present, the store may omit the replicas of other volumes. Release 0.2 does not.
   std::optional<uint64_t> volume_id;
+  // The store may omit the replicas for which ReplicaStatus::IsFaulty is false.
+  bool lists_only_faulty = false;
 
   static void VisitFields(auto& self, auto& visit) { visit(self.replica_ids); }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.volume_id); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.volume_id);
+    visit(242, self.lists_only_faulty);
+  }
 };
 
 struct ListBlocksReply {

@@ -152,6 +152,11 @@ struct ReplicaStatus {
   uint64_t snapshot_reserved_bytes = 0;   // It includes `snapshot_allocated_bytes`.
   uint64_t recent_blocks_per_second = 0;  // Written and read by its writer, averaged over minutes.
 
+  // Whether it has a fault that it knows of by itself, and that its writer does not end.
+  bool IsFaulty() const {
+    return state == ReplicaState::kSuspect || overrun_duration_ms > 0 || is_resync_blocked ||
+           damaged_block_count > 0 || damaged_snapshot_count > 0;
+  }
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
     return generation == other_generation && layout_hash != other_layout_hash;

@@ -373,6 +373,10 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
     if ((!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) &&
         MayUseReplica(client.link->peer, replica->GetCore())) {
       ReplicaStatus& status = reply.replicas.emplace_back(replica->GetStatus());
+      if (request.lists_only_faulty && !status.IsFaulty()) {
+        reply.replicas.pop_back();
+        continue;
+      }
       status.recent_blocks_per_second = replica->UpdateBlockRate();
       if (!status.has_client_owner) status.owner_name = replica->GetDisconnectedOwnerName();
     }

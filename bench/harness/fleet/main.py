@@ -19,9 +19,12 @@ TARGETS = (
     Target("create_seconds", maximum=60),
     Target("idle_status_seconds", maximum=1),
     Target("load_status_seconds", maximum=1),
+    Target("paused_status_seconds", maximum=1),
+    Target("rack_down_status_seconds", maximum=1),
     Target("replica_imbalance_percent", maximum=10),
     Target("node_down_stall_ms", maximum=100),
     Target("rack_down_stall_ms", maximum=100),
+    Target("rack_recovery_stall_ms", maximum=100),
     Target("restart_serving_seconds", maximum=60),
 )
 
@@ -32,8 +35,9 @@ def build_parser() -> argparse.ArgumentParser:
     add("--nodes", type=int, default=60, help="default: 60")
     add("--nodes-per-rack", type=int, default=20, help="default: 20")
     add("--volumes", type=int, help="of 100 GiB (default: 200 replicas a node)")
-    add("--gateways", type=int, help="default: one per 5,000 volumes, and at least 2")
-    add("--rate", type=float, help="requests/s in total (default: a quarter of the volumes)")
+    add("--attached", type=int, help="volumes with a client (default: all)")
+    add("--gateways", type=int, help="default: one per 5,000 of those, and at least 2")
+    add("--rate", type=float, help="requests/s in total (default: a quarter of those)")
     add("--duration", type=float, default=10, help="seconds per measurement (default: 10)")
     add("--journal-size", default="8M", help="default: 8M")
     add("--walbd", type=Path, default=BUILD_DIRECTORY / "walbd", help="default: build/walbd")
@@ -45,19 +49,20 @@ def build_parser() -> argparse.ArgumentParser:
 
 
 def parse_size(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> FleetSize:
-    for name in ("nodes", "nodes_per_rack", "volumes", "gateways", "rate", "duration"):
+    for name in ("nodes", "nodes_per_rack", "volumes", "attached", "gateways", "rate", "duration"):
         value = getattr(arguments, name)
         if value is not None and not value > 0:
             parser.error(f"--{name.replace('_', '-')} {value} is not positive")
     volume_count = arguments.volumes or round(arguments.nodes * VOLUMES_PER_NODE)
-    gateway_count = arguments.gateways or max(2, -(-volume_count // VOLUMES_PER_GATEWAY))
+    attached_count = min(arguments.attached or volume_count, volume_count)
+    gateway_count = arguments.gateways or max(2, -(-attached_count // VOLUMES_PER_GATEWAY))
     if arguments.nodes < 3 * arguments.nodes_per_rack:
         parser.error(f"--nodes {arguments.nodes} is less than three racks of "
                      f"--nodes-per-rack {arguments.nodes_per_rack}")
-    if volume_count < gateway_count:
-        parser.error(f"--volumes {volume_count} is less than --gateways {gateway_count}")
-    return FleetSize(arguments.nodes, arguments.nodes_per_rack, volume_count, gateway_count,
-                     arguments.rate or volume_count / 4)
+    if attached_count < gateway_count:
+        parser.error(f"{attached_count} attached volumes are fewer than --gateways {gateway_count}")
+    return FleetSize(arguments.nodes, arguments.nodes_per_rack, volume_count, attached_count,
+                     gateway_count, arguments.rate or attached_count / 4)
 
 
 def measure_fleet(arguments: argparse.Namespace, size: FleetSize, directory: Path) -> Measurement:

@@ -19,10 +19,12 @@ from .usage import (measure_memory, measure_rates, read_cpu_seconds, read_etcd_c
                     sum_by_kind)
 
 VOLUME_SIZE = "100G"
-STATUS_REPEAT_COUNT = 3
+COMMAND_REPEAT_COUNT = 3
+MAX_REPEATED_SECONDS = 3
 IDLE_REQUESTS_PER_SECOND = 1e-6  # The load generator takes 0 to mean no limit.
-# The pace of an idle controller. The idle measurement includes one of its surveys.
+# The pace of an idle controller. The idle measurement includes one survey of up to 40,000 volumes.
 SURVEYED_VOLUMES_PER_SECOND = 1000
+MAX_IDLE_SECONDS = 40
 LOW_RATE_DIVISOR = 4
 SETTLE_FRACTION = 0.5  # Of the duration of a measurement, before it.
 RECOVERY_TIMEOUT_SECONDS = 600
@@ -35,6 +37,7 @@ class FleetSize:
     node_count: int
     nodes_per_rack: int
     volume_count: int
+    attached_count: int
     gateway_count: int
     requests_per_second: float
 
@@ -62,6 +65,7 @@ class FleetScenario:
         with self.run_verified_load(self.size.requests_per_second, steps) as results:
             self.measure_usage("load")
             self.measure_status("load")
+            self.measure_status_beside_paused_node()
             self.measure_outage("node", [self.size.node_count - 1])
             self.measure_outage("rack", range(self.size.nodes_per_rack))
             self.restart_cluster()
@@ -112,7 +116,7 @@ class FleetScenario:
             with self.record_step("read_back"):
                 results.append(reports := clients.finish())
         self.conditions[f"{steps[0]}_reads_verified"] = (
-            reports.sum_field("verified_block_count") >= self.size.volume_count
+            reports.sum_field("verified_block_count") >= self.size.attached_count
             and reports.sum_field("unverified_block_count") == 0)
         for step in steps:
             start_time, end_time = self.intervals[step]
@@ -129,7 +133,7 @@ class FleetScenario:
     def is_healthy_and_attached(self) -> bool:
         status = self.read_status()
         attached_count = sum(volume["owner"] is not None for volume in status["volumes"])
-        return bool(status["health"] == "ok" and attached_count == self.size.volume_count)
+        return bool(status["health"] == "ok" and attached_count == self.size.attached_count)
 
     def wait_until_healthy(self) -> None:
         wait_until(self.is_healthy_and_attached, RECOVERY_TIMEOUT_SECONDS,
@@ -142,21 +146,24 @@ class FleetScenario:
                 self.cluster, name, max(self.context.duration_seconds, min_duration_seconds))
         self.metrics |= measure_memory(self.cluster, name)
 
+    def time_command(self, name: str, command: Sequence[str]) -> None:
+        durations: list[float] = []
+        while len(durations) < COMMAND_REPEAT_COUNT and sum(durations) < MAX_REPEATED_SECONDS:
+            start_time = time.monotonic()
+            self.cluster.run_admin_command(*command)
+            durations.append(time.monotonic() - start_time)
+        self.metrics[f"{name}_seconds"] = statistics.median(durations)
+
     def measure_status(self, prefix: str) -> None:
-        for name, command in (("status", ["status"]), ("status_json", ["status", "--json"])):
-            durations = []
-            for _ in range(STATUS_REPEAT_COUNT):
-                start_time = time.monotonic()
-                self.cluster.run_admin_command(*command)
-                durations.append(time.monotonic() - start_time)
-            self.metrics[f"{prefix}_{name}_seconds"] = statistics.median(durations)
+        self.time_command(f"{prefix}_status", ["status"])
+        self.time_command(f"{prefix}_status_json", ["status", "--json"])
 
     def create_volumes(self) -> None:
         with (self.count_etcd_requests("create"), self.count_cpu_time("create"),
               self.time_step("create")):
             self.cluster.run_admin_command("volume", "create", "vm", "--size", VOLUME_SIZE,
                                            "--count", self.size.volume_count)
-        self.cluster.volume_names = [f"vm-{index}" for index in range(self.size.volume_count)]
+        self.cluster.volume_names = [f"vm-{index}" for index in range(self.size.attached_count)]
         status = self.read_status()
         racks = {node["name"]: node["rack"] for node in status["nodes"]}
         placements = [[replica["node"] for replica in volume["replicas"]]
@@ -176,10 +183,21 @@ class FleetScenario:
                 clients = stack.enter_context(
                     start_clients(self.context, self.cluster, IDLE_REQUESTS_PER_SECOND))
                 clients.wait_for_stage("measure")
-            self.measure_usage("idle", self.size.volume_count / SURVEYED_VOLUMES_PER_SECOND)
+            self.measure_usage("idle", min(self.size.volume_count / SURVEYED_VOLUMES_PER_SECOND,
+                                           MAX_IDLE_SECONDS))
             self.measure_status("idle")
+            self.time_command("volume_info", ["volume", "info", self.cluster.volume_names[0]])
             self.conditions["healthy_when_attached"] = self.is_healthy_and_attached()
             clients.finish()
+
+    def measure_status_beside_paused_node(self) -> None:
+        """Unlike a killed process, a paused one and a dead machine refuse no connection."""
+        self.cluster.send_signal("node0", signal.SIGSTOP)
+        try:
+            self.time_command("paused_status", ["status"])
+        finally:
+            self.cluster.send_signal("node0", signal.SIGCONT)
+        self.wait_until_healthy()
 
     def kill_processes(self, names: Sequence[str]) -> None:
         process_ids = self.cluster.get_process_ids()
@@ -190,6 +208,7 @@ class FleetScenario:
         with self.record_step(f"{name}_down"):
             self.kill_processes([f"node{index}" for index in node_indexes])
             time.sleep(self.context.duration_seconds)
+        self.time_command(f"{name}_down_status", ["status"])
         self.conditions[f"degraded_while_{name}_down"] = self.read_status()["health"] == "degraded"
         with self.time_step(f"{name}_recovery"):
             self.cluster.run_dev_command("up")
@@ -213,4 +232,4 @@ class FleetScenario:
              if window.longest_stall_ms >= OUTAGE_STALL_MS),
             default=self.metrics["restart_ready_seconds"])
         self.conditions["one_reconnect_per_volume"] = (
-            reports.sum_field("reconnect_count") == self.size.volume_count)
+            reports.sum_field("reconnect_count") == self.size.attached_count)

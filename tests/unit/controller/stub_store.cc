@@ -76,6 +76,7 @@ Message StubStore::Answer(const GetStatusRequest& request) {
     reply.statistics.reserved_bytes += replica.size_bytes + base_statistics_.replica_overhead_bytes;
     reply.statistics.allocated_bytes += replica.status.allocated_bytes;
     ++reply.statistics.replica_count;
+    if (request.lists_only_faulty && !replica.status.IsFaulty()) continue;
     if (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) {
       reply.replicas.emplace_back(replica.status).layout_hash = replica.layout.ComputeHash();
       if (replica.status.size_bytes == 0) reply.replicas.back().size_bytes = replica.size_bytes;

@@ -65,6 +65,21 @@ TEST_F(SurveyTest, StatusReportsASilentNodeWithinOneSimulatedSecond) {
   EXPECT_TRUE(status.nodes.back().stores.front().statistics);
 }
 
+TEST_F(SurveyTest, ProbeOverlapsTheWaitForASilentStoreAndIncludesALateOne) {
+  processes_.front()->Pause();
+  processes_.back()->Pause();
+  const Topology topology = Await(ReadTopology(metadata_)).value();
+  const TimePoint start_time = loop_.GetTime();
+  StoreProbe probe(client_, topology, 1s);
+  simulation_.Schedule(550ms, [this] { processes_.back()->Resume(); });
+  simulation_.RunFor(500ms);
+  const Survey survey = Await(probe.SurveyAllReplicas(topology));
+  EXPECT_LT(loop_.GetTime() - start_time, 1100ms);
+  EXPECT_EQ(survey.replies.at(1).error().code, ErrorCode::kTimeout);
+  for (uint64_t store_id = 2; store_id <= kStoreCount; ++store_id)
+    EXPECT_NE(survey.FindReply(store_id), nullptr);
+}
+
 TEST_F(SurveyTest, ControllerSurveysWhenAnOutageTimesOutHoweverLongItsInterval) {
   GetStore(Create("vm")->members.front()).Stop();
   StartController({.node_down_timeout = 50s, .survey_interval = 40s});
