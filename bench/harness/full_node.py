@@ -148,6 +148,9 @@ class FullNode:
         self.kill()
         self.start()
         self.load.probe(COLD_WRITE_RATE)
+        counts = None
+        while counts != (counts := self.count_device_requests()):  # A compaction may be running.
+            time.sleep(0.5)
         context = self.context
         seconds = self.load.scale_to_probe(context.warmup_seconds + context.duration_seconds)
         step = self.count_requests(lambda: self.load.probe(COLD_WRITE_RATE), seconds)

@@ -4,7 +4,7 @@ from dataclasses import replace
 from functools import partial
 
 from . import (ceph, clones, faults, full_node, gateway_restart, many_hosts, repairs, scenarios,
-               single_node, snapshots, tail_rows)
+               single_node, snapshots, tail_rows, thin_volumes)
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -128,6 +128,12 @@ ROWS = (
         (Target("restart_seconds", maximum=2), Target("full_journal_restart_seconds", maximum=2),
          Target("unflushed_gib"), Target("device_reads_per_cold_read", maximum=2)),
         FULL_NODE_LOAD, SINGLE_NODE, size_divisor=1),
+    *(Row(name, "One node with random first writes to 16 thin volumes",
+          thin_volumes.measure_first_writes,
+          (Target("flushed_blocks_per_second"), Target("device_writes_per_second"),
+           Target("rate_over_device", minimum=0.9), Target("node_memory_gib")),
+          Load(16, 100 * 1024, depth=16), replace(SINGLE_NODE, medium=medium), size_divisor=1)
+      for name, medium in (("thin-node", "tmpfs"), ("disk-thin-node", "disk"))),
     *build_device_rows("loop"),
     *build_device_rows("disk"),
 

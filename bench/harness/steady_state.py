@@ -109,6 +109,9 @@ def compute_store_metrics(first: StatusSample, last: StatusSample) -> dict[str, 
         device_bytes = sum_increase("journal_written_bytes", "flushed_bytes",
                                     "metadata_written_bytes")
         metrics["device_bytes_per_replica_byte"] = device_bytes / (appended_blocks * BLOCK_SIZE)
+        metrics["flushed_blocks_per_second"] = (
+            sum_increase("flushed_bytes") / BLOCK_SIZE
+            / (last.monotonic_seconds - first.monotonic_seconds))
         metrics["blocks_per_journal_batch"] = appended_blocks / sum_increase("journal_batch_count")
     return metrics
 

@@ -18,10 +18,11 @@ bool ExtensionTable::Parse(ByteSpan input) {
 }
 
 std::optional<ByteSpan> ExtensionTable::Find(uint32_t struct_index, uint8_t tag) const {
-  const auto candidates =
-      std::ranges::equal_range(entries_, struct_index, {}, &Entry::struct_index);
-  const auto entry = std::ranges::find(candidates, tag, &Entry::tag);
-  return entry == candidates.end() ? std::nullopt : std::optional(entry->value);
+  for (auto entry = std::ranges::lower_bound(entries_, struct_index, {}, &Entry::struct_index);
+       entry != entries_.end() && entry->struct_index == struct_index; ++entry) {
+    if (entry->tag == tag) return entry->value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace walbd

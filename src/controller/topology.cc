@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
 
@@ -24,6 +25,22 @@ NodeMode CombineModes(NodeMode node_mode, NodeMode store_mode) {
   return node_mode;
 }
 
+// The store merges concurrent reads into one request.
+Task<Result<std::vector<KeyValue>>> ReadConcurrently(KeyValueStore& metadata,
+                                                     std::vector<std::string> key_names) {
+  std::vector<Result<KeyValue>> results(key_names.size());
+  const IndexedTask read_key = [&](size_t index) {
+    return AssignResult(metadata.Get(key_names[index]), results[index]);
+  };
+  co_await RunConcurrently(metadata.GetLoop(), results.size(), results.size(), read_key);
+  std::vector<KeyValue> entries;
+  for (Result<KeyValue>& result : results) {
+    if (!result) co_return std::unexpected(result.error());
+    entries.push_back(std::move(*result));
+  }
+  co_return entries;
+}
+
 // Returns the live nodes that have last published the progress of the members' stores.
 Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& metadata,
                                                                  VolumeLayout layout) {
@@ -31,7 +48,7 @@ Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& 
   publisher_keys.reserve(layout.members.size());
   for (const Member& member : layout.members)
     publisher_keys.push_back(keys::GetPublisherKey(member.store.store_id));
-  const auto publishers = co_await metadata.ReadKeys(std::move(publisher_keys));
+  const auto publishers = co_await ReadConcurrently(metadata, std::move(publisher_keys));
   if (!publishers) co_return std::unexpected(publishers.error());
   std::set<std::string> names;
   for (const KeyValue& publisher : *publishers) names.insert(publisher.value);
@@ -40,7 +57,7 @@ Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& 
     node_keys.push_back(keys::kNodePrefix + name);
     node_keys.push_back(keys::kLiveNodePrefix + name);
   }
-  const auto entries = co_await metadata.ReadKeys(std::move(node_keys));
+  const auto entries = co_await ReadConcurrently(metadata, std::move(node_keys));
   if (!entries) co_return std::unexpected(entries.error());
   const Result<NodeModeTable> modes = co_await ReadNodeModes(metadata);
   if (!modes) co_return std::unexpected(modes.error());

@@ -13,7 +13,7 @@
 
 namespace walbd {
 
-inline constexpr uint32_t kMaxDevNodeCount = 1000;
+inline constexpr uint32_t kMaxDevNodeCount = 2000;
 inline constexpr uint32_t kMaxDevStoresPerNode = 64;
 inline constexpr uint32_t kMaxDevGatewayCount = 256;
 inline constexpr uint32_t kMaxDevEtcdMemberCount = 5;

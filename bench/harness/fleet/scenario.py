@@ -19,6 +19,7 @@ from .usage import (measure_memory, measure_rates, read_cpu_seconds, read_etcd_c
                     sum_by_kind)
 
 VOLUME_SIZE = "100G"
+MAX_CREATED_COUNT = 100_000  # By one command.
 COMMAND_REPEAT_COUNT = 3
 MAX_REPEATED_SECONDS = 3
 IDLE_REQUESTS_PER_SECOND = 1e-6  # The load generator takes 0 to mean no limit.
@@ -161,9 +162,12 @@ class FleetScenario:
     def create_volumes(self) -> None:
         with (self.count_etcd_requests("create"), self.count_cpu_time("create"),
               self.time_step("create")):
-            self.cluster.run_admin_command("volume", "create", "vm", "--size", VOLUME_SIZE,
-                                           "--count", self.size.volume_count)
-        self.cluster.volume_names = [f"vm-{index}" for index in range(self.size.attached_count)]
+            for first in range(0, self.size.volume_count, MAX_CREATED_COUNT):
+                count = min(MAX_CREATED_COUNT, self.size.volume_count - first)
+                self.cluster.run_admin_command("volume", "create", f"vm{first}", "--size",
+                                               VOLUME_SIZE, "--count", count)
+                self.cluster.volume_names += [f"vm{first}-{index}" for index in range(count)]
+        del self.cluster.volume_names[self.size.attached_count:]
         status = self.read_status()
         racks = {node["name"]: node["rack"] for node in status["nodes"]}
         placements = [[replica["node"] for replica in volume["replicas"]]
