@@ -1,6 +1,7 @@
 #include "controller/cluster_status.h"
 
 #include <algorithm>
+#include <future>
 #include <set>
 #include <span>
 
@@ -17,6 +18,8 @@
 namespace walbd {
 namespace {
 
+constexpr size_t kMinVolumesPerThread = 4096;
+constexpr size_t kMaxAssessmentThreadCount = 8;
 constexpr size_t kMaxRereadRecords = 64;
 constexpr size_t kMaxReassessedVolumes = 256;
 constexpr int kMaxReassessmentRounds = 5;
@@ -121,6 +124,25 @@ void WarnOfOtherClasses(const Topology& topology, ClusterStatus& status) {
 
 bool IsListed(const VolumeRecord& record) {
   return record.state == VolumeState::kActive || record.state == VolumeState::kRecovering;
+}
+
+// The result does not depend on the threads, which only read the arguments.
+std::vector<VolumeStatus> AssessListedVolumes(const std::vector<VolumeRecord>& records,
+                                              const Topology& topology, const Survey& survey) {
+  std::vector<VolumeStatus> volumes(records.size());
+  const size_t chunk_size =
+      std::max(kMinVolumesPerThread, DivideRoundingUp(records.size(), kMaxAssessmentThreadCount));
+  const auto assess_chunk = [&](size_t first) {
+    for (size_t index = first; index < std::min(first + chunk_size, records.size()); ++index)
+      volumes[index] = AssessVolume(records[index], topology, survey);
+  };
+  std::vector<std::future<void>> chunks;
+  for (size_t first = chunk_size; first < records.size(); first += chunk_size)
+    chunks.push_back(std::async(assess_chunk, first));
+  assess_chunk(0);
+  for (std::future<void>& chunk : chunks) chunk.get();
+  std::erase_if(volumes, [](const VolumeStatus& volume) { return !IsListed(volume.record); });
+  return volumes;
 }
 
 // A volume that was deleted between the listing and the survey appears to have lost its replicas.
@@ -280,10 +302,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!unrecorded) co_return std::unexpected(unrecorded.error());
   status.unrecorded_replicas = std::move(*unrecorded);
   if (!status.unrecorded_replicas.empty()) status.health = Health::kDegraded;
-  status.volumes.reserve(records->size());
-  for (const VolumeRecord& record : *records) {
-    if (IsListed(record)) status.volumes.push_back(AssessVolume(record, topology, survey));
-  }
+  status.volumes = AssessListedVolumes(*records, topology, survey);
   co_await ReassessVolumes(cluster, topology, status.volumes);
   co_await DropDeletedVolumes(catalog, status.volumes);
   WarnOfSharedRacks(topology, status);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/assessment.h"
 #include "controller/settings_update.h"
 #include "controller/snapshot_lists.h"
 

@@ -24,11 +24,22 @@ constexpr Duration kConfirmationBackoff = 40ms;
 // a forced recovery has kept has an earlier epoch, and its seqs are those of another log.
 using CommitSeqs = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t>;
 
-void VisitReplicas(Survey& survey, auto visit) {
+struct SurveyedReplica {
+  uint64_t store_id = 0;
+  ReplicaStatus* status = nullptr;  // Points into the survey.
+};
+
+std::vector<SurveyedReplica> ListReplicas(Survey& survey) {
+  std::vector<SurveyedReplica> replicas;
   for (auto& [store_id, reply] : survey.replies) {
     if (!reply) continue;
-    for (ReplicaStatus& replica : reply->replicas) visit(store_id, replica);
+    for (ReplicaStatus& replica : reply->replicas) replicas.push_back({store_id, &replica});
   }
+  return replicas;
+}
+
+void VisitReplicas(const std::vector<SurveyedReplica>& replicas, auto visit) {
+  for (const auto& [store_id, status] : replicas) visit(store_id, *status);
 }
 
 const ReplicaStatus* FindReplicaInReply(const GetStatusReply& reply, uint64_t replica_id) {
@@ -57,10 +68,11 @@ bool AreSettled(const ReplicaStatus& first, const ReplicaStatus& second) {
 }
 
 // Returns the ids of the volumes that a writer may be attaching to or detaching from.
-absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
+absl::flat_hash_set<uint64_t> FindVolumesInTransition(
+    const std::vector<SurveyedReplica>& replicas) {
   absl::flat_hash_set<uint64_t> volume_ids;
   absl::flat_hash_map<uint64_t, const ReplicaStatus*> first_replicas;
-  VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
+  VisitReplicas(replicas, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
     if (replica.state == ReplicaState::kResyncing || replica.state == ReplicaState::kSuspect)
       return;
     const ReplicaStatus* first =
@@ -246,8 +258,9 @@ Task<Survey> StoreProbe::SurveyAllReplicas(const Topology& topology) {
 }
 
 Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& survey) {
+  std::vector<SurveyedReplica> replicas = ListReplicas(survey);
   CommitSeqs commit_seqs;
-  VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
+  VisitReplicas(replicas, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
     uint64_t& commit_seq = commit_seqs[{replica.volume_id, replica.promised_epoch}];
     commit_seq = std::max(commit_seq, replica.commit_seq);
   });
@@ -255,28 +268,36 @@ Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& s
   for (int round = 0; round < kMaxConfirmationRounds; ++round) {
     absl::flat_hash_set<uint64_t> volumes_in_transition;
     if (transition_round_count < kMaxTransitionRounds) {
-      volumes_in_transition = FindVolumesInTransition(survey);
+      volumes_in_transition = FindVolumesInTransition(replicas);
       transition_round_count += volumes_in_transition.empty() ? 0 : 1;
     }
     SurveyRequests requests;
-    VisitReplicas(survey, [&](uint64_t store_id, const ReplicaStatus& replica) {
+    absl::flat_hash_set<uint64_t> asked_volume_ids;
+    VisitReplicas(replicas, [&](uint64_t store_id, const ReplicaStatus& replica) {
       if (IsLaggingFollower(replica, commit_seqs) || replica.state == ReplicaState::kReplaying ||
           volumes_in_transition.contains(replica.volume_id)) {
         AddReplicaId(requests[store_id], replica.replica_id);
+        asked_volume_ids.insert(replica.volume_id);
       }
     });
     if (requests.empty()) co_return;
     co_await Sleep(client.GetLoop(), round * kConfirmationBackoff);
     const Survey update = co_await SurveyStores(client, topology, std::move(requests));
+    // The other volumes are settled, and stay as they were sampled.
+    std::erase_if(replicas, [&](const SurveyedReplica& replica) {
+      if (!asked_volume_ids.contains(replica.status->volume_id)) return true;
+      const auto reply = update.replies.find(replica.store_id);
+      return reply != update.replies.end() && !reply->second;
+    });
     for (const auto& [store_id, reply] : update.replies) {
       if (!reply) survey.replies.at(store_id) = reply;
     }
-    VisitReplicas(survey, [&](uint64_t store_id, ReplicaStatus& replica) {
+    VisitReplicas(replicas, [&](uint64_t store_id, ReplicaStatus& replica) {
       const ReplicaStatus* newer = update.FindReplica(store_id, replica.replica_id);
       if (newer != nullptr) replica = *newer;
     });
   }
-  VisitReplicas(survey, [&](uint64_t /*store_id*/, ReplicaStatus& replica) {
+  VisitReplicas(replicas, [&](uint64_t /*store_id*/, ReplicaStatus& replica) {
     if (IsLaggingFollower(replica, commit_seqs)) replica.state = ReplicaState::kReplaying;
   });
 }

@@ -11,26 +11,27 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kSnapshotsPerVolume = 10;
-
 class LargeClusterTest : public StubClusterTest {
  protected:
-  // Every volume is attached, and has kSnapshotsPerVolume snapshots.
-  void CreateCluster(size_t node_count, size_t volume_count) {
+  void CreateCluster(size_t node_count, size_t volume_count, uint64_t snapshots_per_volume) {
     AddNodes(node_count, node_count / 10, 100 * kTiB);
     layouts_ = CreateMany(volume_count);
+    if (snapshots_per_volume > 0) AddSnapshots(snapshots_per_volume);
+    StartController();
+    simulation_.RunFor(30s);
+  }
+
+  void AddSnapshots(uint64_t snapshots_per_volume) {
     std::vector<VolumeRecord> records = Await(catalog_.ListVolumes()).value();
     for (VolumeRecord& record : records) {
-      for (uint64_t id = 1; id <= kSnapshotsPerVolume; ++id) {
-        record.layout.settings.snapshots.ids.push_back(id);
-        record.snapshots.push_back({id, fmt::format("daily-{}", id), kGiB, 1'800'000'000});
+      for (uint64_t id = 1; id <= snapshots_per_volume; ++id) {
+        record.layout.settings.snapshots.records.push_back(
+            {id, fmt::format("daily-{}", id), kGiB, 1'800'000'000});
       }
       for (const Member& member : record.layout.members) GetReplica(member).layout = record.layout;
     }
     const IndexedTask update_record = [&](size_t index) { return UpdateRecord(records[index]); };
     Await(RunConcurrently(loop_, records.size(), 64, update_record));
-    StartController();
-    simulation_.RunFor(30s);
   }
 
   Task<> UpdateRecord(VolumeRecord record) {
@@ -63,7 +64,7 @@ class LargeClusterTest : public StubClusterTest {
 };
 
 TEST_F(LargeClusterTest, PollFindsASuspectReplicaLongBeforeTheNextSurvey) {
-  CreateCluster(30, 18'000);
+  CreateCluster(30, 18'000, 0);
   const uint64_t reported_count = CountReportedReplicas();
   simulation_.RunFor(18s);
   EXPECT_EQ(CountReportedReplicas() - reported_count, kReplicaCount * layouts_.size());
@@ -99,7 +100,7 @@ TEST_F(LargeClusterTest, DISABLED_TwoThousandNodes) {
     fmt::print("{}: {:.3f} CPU-seconds\n", name,
                static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC);
   };
-  print_cpu_time("creation", [&] { CreateCluster(2000, 200'000); });
+  print_cpu_time("creation", [&] { CreateCluster(2000, 200'000, 10); });
   print_cpu_time("200 idle seconds", [&] { simulation_.RunFor(200s); });
   print_cpu_time("status",
                  [&] { EXPECT_EQ(Await(GetClusterStatus(cluster_)).value().health, Health::kOk); });
