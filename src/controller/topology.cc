@@ -41,7 +41,8 @@ Task<Result<std::vector<KeyValue>>> ReadConcurrently(KeyValueStore& metadata,
   co_return entries;
 }
 
-// Returns the live nodes that have last published the progress of the members' stores.
+// Returns the live nodes that have last published the progress of the members' stores, without
+// their modes.
 Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& metadata,
                                                                  VolumeLayout layout) {
   std::vector<std::string> publisher_keys;
@@ -59,14 +60,11 @@ Task<Result<std::vector<Registered<NodeRecord>>>> ReadPublishers(KeyValueStore& 
   }
   const auto entries = co_await ReadConcurrently(metadata, std::move(node_keys));
   if (!entries) co_return std::unexpected(entries.error());
-  const Result<NodeModeTable> modes = co_await ReadNodeModes(metadata);
-  if (!modes) co_return std::unexpected(modes.error());
   std::vector<Registered<NodeRecord>> nodes;
   for (size_t index = 0; index < entries->size(); index += 2) {
     if (entries->at(index + 1).revision == 0) continue;
     Result<NodeRecord> node = DecodeRecord<NodeRecord>(entries->at(index));
     if (!node) co_return std::unexpected(node.error());
-    modes->ApplyModes(*node);
     nodes.push_back({std::move(*node), /*is_live=*/true});
   }
   co_return nodes;
@@ -139,9 +137,18 @@ Task<Result<Topology>> ReadTopology(KeyValueStore& metadata) {
 // A node claims a store before it lists it, so no other node prevails over a live publisher. A
 // gateway's certificate may not read the publisher keys.
 Task<Result<Topology>> ReadMemberTopology(KeyValueStore& metadata, VolumeLayout layout) {
-  const auto nodes = co_await ReadPublishers(metadata, layout);
+  Result<std::vector<Registered<NodeRecord>>> nodes;
+  Result<NodeModeTable> modes;
+  const IndexedTask read = [&](size_t index) {
+    return index == 0 ? AssignResult(ReadPublishers(metadata, layout), nodes)
+                      : AssignResult(ReadNodeModes(metadata), modes);
+  };
+  co_await RunConcurrently(metadata.GetLoop(), 2, 2, read);
+  if (!modes) co_return std::unexpected(modes.error());
   if (!nodes && IsTransient(nodes.error())) co_return std::unexpected(nodes.error());
-  Topology topology = nodes ? Topology(*nodes) : Topology();
+  if (!nodes) nodes.emplace();
+  for (auto& [record, is_live] : *nodes) modes->ApplyModes(record);
+  Topology topology(*nodes);
   const auto is_located = [&topology](const Member& member) {
     const StoreLocation* location = topology.FindStore(member.store.store_id);
     return location != nullptr && location->record.failure.empty();

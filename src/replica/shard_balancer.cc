@@ -23,7 +23,10 @@ std::vector<ShardMove> ShardBalancer::OnLoadReport(uint8_t shard_index, ShardLoa
   if (GetUtilization(shard_index, now) < kMinSourceUtilization) thread.busy_report_count = 0;
   thread.utilization = load.utilization;
   thread.report_time = now;
-  if (load.utilization < kMinSourceUtilization || ++thread.busy_report_count < kMinBusyReportCount)
+  if (load.utilization < kMinSourceUtilization) return {};
+  uint64_t allocated_bytes = 0;
+  for (const ReplicaLoad& replica : load.replicas) allocated_bytes += replica.allocated_bytes;
+  if (++thread.busy_report_count < kMinBusyReportCount + allocated_bytes / kBytesPerBusyReport)
     return {};
   return PlanMoves(source, std::move(load), now);
 }

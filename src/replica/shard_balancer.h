@@ -23,6 +23,10 @@ class ShardBalancer {
   // A shard gives replicas away after this many consecutive reports at or above this utilization.
   static constexpr double kMinSourceUtilization = 0.75;
   static constexpr uint32_t kMinBusyReportCount = 5;
+  // It needs one more report for each of these that its active replicas have allocated. Its
+  // compactions, of which a move takes several, keep it busy for a time that grows likewise, and
+  // must not count as load (journal/full-node.md).
+  static constexpr uint64_t kBytesPerBusyReport = 10 * kGiB;
   // After a move, the target's thread is at least this much less utilized than the source's was.
   static constexpr double kMinGain = 0.25;
   static constexpr size_t kMaxMoveCount = 32;  // Of one plan.

@@ -1,10 +1,8 @@
 #include "io/tls/authentication.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include <array>
 #include <atomic>
@@ -23,7 +21,7 @@
 namespace walbd::tls {
 namespace {
 
-constexpr size_t kMaxThreadCount = 8;
+constexpr size_t kMaxThreadCount = 4;
 constexpr size_t kJobsPerThread = 32;
 
 // Shared by the two threads. The requester takes `socket` once `outcome` has its value.
@@ -112,28 +110,6 @@ class HandshakeRunner {
   std::list<RunningJob> clients_;  // The process opens one connection per store and thread.
 };
 
-// From Linux 6.12, a waking thread preempts one with a longer time slice, so a burst of handshakes
-// does not delay I/O. Unlike a nice value, it leaves the thread its share of the processor.
-void RequestLongTimeSlice() {
-  // The kernel's sched_attr. Its header conflicts with those of glibc before 2.41.
-  struct {
-    uint32_t size = sizeof(*this);
-    uint32_t policy = 0;
-    uint64_t flags = 0;
-    int32_t nice = 0;
-    uint32_t priority = 0;
-    uint64_t runtime_ns = 0;
-    uint64_t deadline_ns = 0;
-    uint64_t period_ns = 0;
-  } attributes;
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
-      attributes.policy != SCHED_OTHER) {
-    return;
-  }
-  attributes.runtime_ns = Duration(20ms).count();
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
 // Starts a handshake thread on its first use. Only a burst of clients uses more than the first.
 Status SubmitJob(std::shared_ptr<Job> job) {
   struct Worker {
@@ -150,7 +126,6 @@ Status SubmitJob(std::shared_ptr<Job> job) {
     if (!started) return std::unexpected(started.error());
     worker.thread = std::move(*started);
     worker.runner = worker.thread->Call([&self = *worker.thread] {
-      RequestLongTimeSlice();
       return &self.Own(std::make_unique<HandshakeRunner>(self.GetLoop()));
     });
   }

@@ -49,7 +49,16 @@ TEST_F(ShardBalancerTest, BusiestReplicaStays) {
 TEST_F(ShardBalancerTest, SmallReplicaMovesBeforeALargeOne) {
   ShardLoad load = MakeLoad(1, {100, 100, 100});
   load.replicas[1].allocated_bytes = 100 * kGiB;
-  EXPECT_THAT(Report(load, 0.4), ElementsAre(ShardMove{2, 1}));
+  EXPECT_THAT(Report(load, 0.4, ShardBalancer::kMinBusyReportCount + 10),
+              ElementsAre(ShardMove{2, 1}));
+}
+
+TEST_F(ShardBalancerTest, FullShardMustBeBusyForLongerThanItsCompactionTakes) {
+  ShardLoad load = MakeLoad(1, {100, 100, 100});
+  for (ReplicaLoad& replica : load.replicas) replica.allocated_bytes = kTiB;
+  EXPECT_THAT(Report(load, 0, 20s / ShardLoad::kInterval), IsEmpty());
+  EXPECT_THAT(Report(MakeLoad(0.6, {60, 60, 60}), 0, 1), IsEmpty());
+  EXPECT_THAT(Report(load, 0, 312), ElementsAre(ShardMove{1, 1}, ShardMove{2, 2}));
 }
 
 TEST_F(ShardBalancerTest, ShortBurstsMoveNothing) {
