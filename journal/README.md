@@ -22,6 +22,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [The order of flushing](flush-order.md)
 - [Why uncommitted entries are spilled](spill.md)
 - [The throttle](throttle.md)
+- [One node with 200 full volumes](full-node.md)
 - [Sparse store files](sparse-files.md)
 - [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
 - [The store's thread: cost per write, long steps and restart](store-latency.md)

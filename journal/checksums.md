@@ -30,7 +30,7 @@ A compaction merges a group's updates into its delta page, and writes a home pag
 overflows, for about 34 updates. Each sector serves four fixed extents and is a set, not a log. A torn
 delta page therefore needs no generation number, and a damaged sector loses 16 MiB and not 128 MiB. Four
 is near the computed optimum: more extents overflow sooner, and fewer need more delta pages. A load
-costs two reads instead of one. [The store benchmark](../docs/store-benchmark.md) measures 0.065 in the same
+costs two reads instead of one, unless [memory has the delta page](full-node.md). `walbd_store_bench` measured 0.065 in the same
 run, which also has larger rounds.
 
 The simulator found one mistake: a compaction loaded the page of an extent that had been freed meanwhile

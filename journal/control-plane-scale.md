@@ -67,5 +67,22 @@ creation took 63 s, and etcd used about 1 ms of CPU time for each of its 120,000
 | A survey gives a node without a lease 0.4 s after the last reply, instead of 2 s. | A paused node delays `status` by 2 s only until its lease ends. |
 | `status --json` formats its volumes on several threads. | 0.87 to 0.97 s instead of 0.87 to 1.09 s, four alternating runs each, with 600 nodes and 40,000 detached volumes on 10 cores. With one node paused, `status` took 1.05 to 1.23 s there. |
 
+## Toward 2,000 nodes and 200,000 volumes
+
+| Cost | Change | Effect |
+|---|---|---|
+| A fault that changes no record waited for the next survey, up to 200 s | The controller polls each store for its faulty replicas every 8 s, and surveys when that list changes | A suspect replica gets its replacement after 10 s, in the simulator at full size |
+| Inspecting a volume read every node record | It follows the publisher keys to the members' nodes, and reads all only if one is down or has failed | Three records instead of all |
+| Every node asked every 7 s whether etcd had lost its data | It watches, and asks when the watch ends | 0.64 requests/s a node before, and 0.52 after |
+| `status` waited for a silent store after the listing | A probe waits during the listing | With 600 nodes, 1.49 s beside a paused node and 1.46 s without one |
+
+Pushing faults through etcd would need no poll, but misses a store that hangs while its node holds a lease. A survey that a change starts still covers the whole cluster.
+
+Progress is still one transaction a second for each busy node. At 600 nodes each took 1.1 ms of etcd's CPU time, so 2,000 nodes need about 2.3 cores on top of the 1.3 that they took
+without volumes. Merging them in a relay was not built.
+
+A returning rack's stall is TLS: 20 nodes took 2.7 CPU-seconds of handshakes within 0.4 s, on the cores that all processes of `bench/fleet` share. Giving the handshake threads a time slice
+of 20 ms, so that I/O threads preempt them, gained nothing: 54, 62 and 87 ms against 37, 56 and 64 ms with 60 nodes on ten cores.
+
 A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
 [scale.md](../docs/scale.md) has the current figures.
