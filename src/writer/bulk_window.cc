@@ -15,7 +15,10 @@ constexpr Duration kTargetQueueTime = 250us;
 // makes the windows of volumes that share a queue converge.
 constexpr double kMinWindowFactor = 0.5;
 constexpr double kMaxWindowFactor = 1.25;
-constexpr double kWindowIncrementBlocks = 1;
+constexpr double kWindowIncrementBlocks = 1;  // A smaller window than one piece gets its share.
+constexpr double kMinWindowBlocks = 1;
+// A stall of the quorum is not multiplied.
+constexpr Duration kMaxGap = 100ms;
 
 }  // namespace
 
@@ -23,6 +26,10 @@ bool BulkWindow::HasSmallNeighbors() const {
   return std::ranges::any_of(members_, [](const auto& member) {
     return member->IsFollowing() && member->GetProgress().has_small_requests != 0;
   });
+}
+
+double BulkWindow::GetCurrentWindowBlocks() const {
+  return is_calibrating_ ? std::min<double>(window_blocks_ / 2, kBulkBlocks) : window_blocks_;
 }
 
 uint64_t BulkWindow::GetFreeBulkBlocks(uint64_t in_flight_blocks) {
@@ -36,18 +43,28 @@ uint64_t BulkWindow::GetFreeBulkBlocks(uint64_t in_flight_blocks) {
     is_calibrating_ = true;
     round_ = {.start_time = now};
   }
-  const uint64_t limit_blocks =
-      is_calibrating_ ? kBulkBlocks : RoundDown(static_cast<uint64_t>(window_blocks_), kBulkBlocks);
-  if (in_flight_blocks < limit_blocks) return limit_blocks - in_flight_blocks;
+  const uint64_t limit_blocks = std::max<uint64_t>(
+      RoundDown(static_cast<uint64_t>(GetCurrentWindowBlocks()), kBulkBlocks), kBulkBlocks);
+  if (now < gap_end_time_) {
+    gap_timer_.StartOrKeepEarlier(gap_end_time_ - now);
+  } else if (in_flight_blocks < limit_blocks) {
+    return limit_blocks - in_flight_blocks;
+  }
   round_.was_window_full = true;
   return 0;
 }
 
 void BulkWindow::RecordPieceCompletion(TimePoint send_time) {
-  if (send_time < round_.start_time) return;
   const TimePoint now = loop_.GetTime();
+  if (send_time >= round_.start_time) AddToRound(now - send_time, now);
+  const double gap_factor = kBulkBlocks / GetCurrentWindowBlocks() - 1;
+  gap_end_time_ =
+      now + std::min(std::chrono::duration_cast<Duration>((now - send_time) * gap_factor), kMaxGap);
+}
+
+void BulkWindow::AddToRound(Duration piece_latency, TimePoint now) {
   ++round_.piece_count;
-  round_.total_latency += now - send_time;
+  round_.total_latency += piece_latency;
   const Duration latency = std::max(round_.total_latency / round_.piece_count, Duration(1));
   if (is_calibrating_) {
     if (round_.piece_count < kMinCalibrationPieceCount ||
@@ -62,7 +79,8 @@ void BulkWindow::RecordPieceCompletion(TimePoint send_time) {
     const double factor = (base_latency_ * kTargetOverBaseLatency + kTargetQueueTime) / latency;
     if (factor < 1 || round_.was_window_full) {
       window_blocks_ = window_blocks_ * std::clamp(factor, kMinWindowFactor, kMaxWindowFactor);
-      window_blocks_ = std::max<double>(window_blocks_ + kWindowIncrementBlocks, kBulkBlocks);
+      window_blocks_ += kWindowIncrementBlocks * std::min(window_blocks_ / kBulkBlocks, 1.0);
+      window_blocks_ = std::max(window_blocks_, kMinWindowBlocks);
     }
   }
   round_ = {.start_time = now};

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include "io/event_loop.h"
 #include "protocol/writer_messages.h"
@@ -14,11 +16,16 @@ namespace walbd {
 //
 // It applies only while a member's store serves small requests. Large requests are then split into
 // pieces of kBulkBlocks, and the window of pieces in flight keeps their latency near the *base
-// latency*: that of one piece at a time. The base is measured at multiples of kLoadPeriod on
+// latency*: that of a piece without a queue. A window below one piece is a gap after each piece, so
+// that many volumes take turns on a slow path. The base is measured at multiples of kLoadPeriod on
 // the wall clock, so that all volumes empty the queues together.
 class BulkWindow {
  public:
-  BulkWindow(EventLoop& loop, const MemberSessions& members) : loop_(loop), members_(members) {}
+  // `on_gap_ended` runs when GetFreeBlocks, having returned zero, may allow more without a
+  // completion.
+  BulkWindow(EventLoop& loop, const MemberSessions& members,
+             std::move_only_function<void()> on_gap_ended)
+      : loop_(loop), members_(members), gap_timer_(loop, std::move(on_gap_ended)) {}
 
   // Returns the size into which a request is split, given the protocol's limit.
   uint32_t GetPieceBlocks(uint32_t max_blocks) const {
@@ -45,8 +52,10 @@ class BulkWindow {
   };
 
   bool HasSmallNeighbors() const;
+  double GetCurrentWindowBlocks() const;
   uint64_t GetFreeBulkBlocks(uint64_t in_flight_blocks);
   void RecordPieceCompletion(TimePoint send_time);
+  void AddToRound(Duration piece_latency, TimePoint now);
 
   EventLoop& loop_;
   const MemberSessions& members_;
@@ -57,6 +66,8 @@ class BulkWindow {
   Duration base_latency_{};  // The lower of the last two calibrations.
   double window_blocks_ = kBulkBlocks;
   Round round_;
+  TimePoint gap_end_time_;
+  Timer gap_timer_;
 };
 
 }  // namespace walbd

@@ -109,7 +109,7 @@ class ReadDispatcher {
   MemberSessions& members_;
   const LogMarks& marks_;
   ThirdCopyDelay& third_copy_delay_;
-  BulkWindow bulk_window_{loop_, members_};
+  BulkWindow bulk_window_{loop_, members_, [this] { Dispatch(); }};
   bool is_enabled_ = false;
   ReadMap reads_;
   uint64_t first_unsent_id_ = 1;  // The reads from this id to `next_id_` have not been sent.

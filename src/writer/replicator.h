@@ -111,7 +111,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WritePacer pacer_{loop_.GetTime()};
   bool has_paced_in_phase_ = false;
   MemberSessions members_;
-  BulkWindow bulk_window_{loop_, members_};
+  BulkWindow bulk_window_{loop_, members_, [this] { OnSendTimer(); }};
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;
   ReadDispatcher reads_;
