@@ -6,7 +6,7 @@
 
 #include "protocol/volume_affinity.h"
 #include "store/superblock.h"
-#include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/measured_load.h"
 
 namespace walbd::sim {
 namespace {
@@ -135,6 +135,26 @@ TEST_P(ShardTest, MoveOfAllThreeReplicasKeepsTheSessionAndItsClaim) {
   EXPECT_TRUE(client.session.IsAttached());
   EXPECT_FALSE(competitor.session.IsAttached());
   EXPECT_LT(client.session.GetMaxLatency(), 2 * kMaxStall);
+}
+
+TEST_P(ShardTest, F4ClientsDoNotWaitForASlowMove) {
+  ClusterOptions options = MakeShardedOptions(1);
+  options.node.disk.long_delay_probability = 0;
+  MeasuredLoad load({.queue_depth = 8, .read_probability = 0.3, .requests_per_second = 2000});
+  Scenario scenario(GetParam(), options);
+  load.Start(scenario);
+  const Duration control_latency = load.Measure(500ms).p99_latency;
+  scenario.GetNode(kA).GetDisk().GetOptions().get_extra_delay = [](DiskOperation operation,
+                                                                   auto...) {
+    return operation == DiskOperation::kSync ? 100ms : 0ms;
+  };
+  StartMoveToNextShard(scenario, kA, 0);
+  const LoadReport report = load.Measure(200ms);
+  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 0);
+  EXPECT_LT(report.p99_latency, 2 * control_latency);
+  EXPECT_LT(std::max(report.max_latency, load.Measure(1500ms).max_latency), 10ms);
+  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 1);
+  load.Stop();
 }
 
 TEST_P(ShardTest, ReplicaThatItsQuorumNeedsDoesNotMove) {
