@@ -12,11 +12,10 @@ constexpr int64_t kMinCalibrationPieceCount = 4;
 constexpr double kTargetOverBaseLatency = 1.25;
 constexpr Duration kTargetQueueTime = 250us;
 // Each round scales the window by the target over the latency, within these factors. The increment
-// makes the windows of volumes that share a queue converge.
+// makes the windows of volumes that share a queue converge, and keeps each above two blocks.
 constexpr double kMinWindowFactor = 0.5;
 constexpr double kMaxWindowFactor = 1.25;
-constexpr double kWindowIncrementBlocks = 1;  // A smaller window than one piece gets its share.
-constexpr double kMinWindowBlocks = 1;
+constexpr double kWindowIncrementBlocks = 1;
 // A stall of the quorum is not multiplied.
 constexpr Duration kMaxGap = 100ms;
 
@@ -79,8 +78,7 @@ void BulkWindow::AddToRound(Duration piece_latency, TimePoint now) {
     const double factor = (base_latency_ * kTargetOverBaseLatency + kTargetQueueTime) / latency;
     if (factor < 1 || round_.was_window_full) {
       window_blocks_ = window_blocks_ * std::clamp(factor, kMinWindowFactor, kMaxWindowFactor);
-      window_blocks_ += kWindowIncrementBlocks * std::min(window_blocks_ / kBulkBlocks, 1.0);
-      window_blocks_ = std::max(window_blocks_, kMinWindowBlocks);
+      window_blocks_ += kWindowIncrementBlocks;
     }
   }
   round_ = {.start_time = now};
