@@ -38,7 +38,8 @@ bool WritePacer::StartPhase(const CommitTotals& totals, uint8_t flusher_load_per
   is_probing_ = is_probe;
   has_lagged_ = false;
   phase_end_time_ = now + (is_probe ? kProbeDuration : kLoadPeriod) - period_time;
-  next_admission_time_ = now;
+  // A volume with few entries in a cycle would escape the pacing if each phase admitted one early.
+  next_admission_time_ = std::min(next_admission_time_, now + kLoadPeriod);
   return !is_probe;
 }
 
