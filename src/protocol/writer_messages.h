@@ -237,16 +237,16 @@ struct Progress {
   // Not zero if its store has recently served a client's request below kBulkBlocks.
   uint8_t has_small_requests = 0;
   bool is_resyncing = false;
-  // A replay in its shard needs the capacity that paced volumes leave, so the member counts as
-  // lagging for this volume too.
-  bool has_starved_replay = false;
+  // Another replica in its shard needs the capacity that paced volumes leave, so the member counts
+  // as lagging for this volume too.
+  bool has_starved_replica = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
           self.window_blocks, self.flusher_load_percent, self.has_small_requests,
           self.is_resyncing);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(240, self.has_starved_replay); }
+  static void VisitExtensions(auto& self, auto& visit) { visit(240, self.has_starved_replica); }
 };
 
 enum class ReadKind : uint8_t { kData, kAllocation, kLast = kAllocation };

@@ -40,9 +40,12 @@ class BackgroundScheduler {
   // Returns the size for the next batch of `work`.
   uint64_t GetBatchBlocks(BackgroundWork work) const;
 
-  // See Progress::has_starved_replay. A report expires unless it is repeated.
-  void ReportStarvedReplay() { starvation_end_time_ = loop_.GetTime() + kLoadPeriod; }
-  bool HasStarvedReplay() const { return loop_.GetTime() < starvation_end_time_; }
+  // See Progress::has_starved_replica. A report expires unless it is repeated.
+  void ReportStarvedReplica() {
+    if (!HasStarvedReplica()) loop_.CountEvent("replica.starved");
+    starvation_end_time_ = loop_.GetTime() + kLoadPeriod;
+  }
+  bool HasStarvedReplica() const { return loop_.GetTime() < starvation_end_time_; }
 
   // Returns when a request that the loop is handling now may have arrived.
   TimePoint GetArrivalTime() const { return loop_.GetTime() - loop_.GetQueueingDelay(); }

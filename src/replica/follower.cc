@@ -86,6 +86,10 @@ void Follower::SendProgress() {
     timed_seq_ = 0;
     core_.context.GetBackground().RecordRequest(timed_arrival_time_);
   }
+  if (starvation_.CheckIsStarved(core_.loop.GetTime(), queue_.GetLastPosition().seq,
+                                 core_.known_commit_seq)) {
+    core_.context.GetBackground().ReportStarvedReplica();
+  }
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
@@ -95,7 +99,7 @@ void Follower::SendProgress() {
                .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
                .has_small_requests = core_.log.HasSmallRequests(),
                .is_resyncing = core_.IsResyncing(),
-               .has_starved_replay = core_.context.GetBackground().HasStarvedReplay()});
+               .has_starved_replica = core_.context.GetBackground().HasStarvedReplica()});
 }
 
 }  // namespace walbd

@@ -6,6 +6,7 @@
 #include "replica/replayer.h"
 #include "replica/replica_core.h"
 #include "replica/reply_address.h"
+#include "replica/starvation_monitor.h"
 
 namespace walbd {
 
@@ -44,6 +45,7 @@ class Follower {
   const ReplyAddress writer_;
   AppendQueue queue_;
   Replayer replayer_;
+  StarvationMonitor starvation_;
   uint64_t released_seq_ = 0;
   TimePoint release_time_;  // When `released_seq_` last changed.
   uint64_t confirmation_round_ = 0;

@@ -12,11 +12,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 10ms;
 constexpr size_t kMaxPendingFetchCount = 16;
-// A replay is starved if its rate over its volume's is between these: it is nearly equal, and gains
-// less than the writer's pacing should give it. See writer/write_pacer.h.
-constexpr double kMinStarvedRateShare = 2.0 / 3;
-constexpr double kMaxStarvedRateShare = 1.15;
-constexpr Duration kStarvationSamplePeriod = 2 * kLoadPeriod;
 
 }  // namespace
 
@@ -30,8 +25,7 @@ void Replayer::CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replic
 Task<> Replayer::Replay() {
   fetch_timeout_.Reset();
   was_throttled_ = !queue_.IsEmpty();
-  starvation_sample_ = lag_sample_ = SampleLag();
-  is_starved_ = false;
+  lag_sample_ = SampleLag();
   Backoff retry_delay(kRetryDelay, kFetchTimeout);
   while (queue_.GetLastPosition().seq < through_seq_) {
     if (core_.is_resetting || queue_.GetQueuedCost() > kMaxReadBlocks) {
@@ -50,29 +44,15 @@ Task<> Replayer::Replay() {
 }
 
 Replayer::LagSample Replayer::SampleLag() const {
-  return {core_.loop.GetTime(), queue_.GetLastPosition().seq, core_.known_commit_seq};
+  return {core_.loop.GetTime(),
+          core_.known_commit_seq - std::min(core_.known_commit_seq, queue_.GetLastPosition().seq)};
 }
 
 void Replayer::CheckLagGrowth() {
   const LagSample sample = SampleLag();
   if (sample.time - lag_sample_.time < kLagSamplePeriod) return;
-  if (sample.CountEntries() > lag_sample_.CountEntries()) RecordOverrun();
+  if (sample.entry_count > lag_sample_.entry_count) RecordOverrun();
   lag_sample_ = sample;
-}
-
-// The replays of a shard share its connections, so a streaming volume that is not paced takes all
-// the capacity that their writers leave. The state outlasts the gain that it causes.
-void Replayer::CheckStarvation() {
-  const LagSample sample = SampleLag();
-  if (sample.time - starvation_sample_.time >= kStarvationSamplePeriod) {
-    const LagSample start = std::exchange(starvation_sample_, sample);
-    const auto replayed_count = static_cast<double>(sample.last_seq - start.last_seq);
-    const auto committed_count = static_cast<double>(sample.commit_seq - start.commit_seq);
-    is_starved_ = replayed_count > kMinStarvedRateShare * committed_count &&
-                  (is_starved_ || replayed_count < kMaxStarvedRateShare * committed_count);
-    if (is_starved_) core_.loop.CountEvent("replica.replay_starved");
-  }
-  if (is_starved_) core_.context.GetBackground().ReportStarvedReplay();
 }
 
 void Replayer::RecordOverrun() {
@@ -154,7 +134,6 @@ Task<> Replayer::RunPipeline() {
       co_return;
     }
     fetches.pop_front();
-    CheckStarvation();
     CheckLagGrowth();
   }
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -39,10 +38,7 @@ class Replayer {
 
   struct LagSample {
     TimePoint time;
-    uint64_t last_seq = 0;
-    uint64_t commit_seq = 0;
-
-    uint64_t CountEntries() const { return commit_seq - std::min(commit_seq, last_seq); }
+    uint64_t entry_count = 0;
   };
 
   // The entries in (after_seq, through_seq].
@@ -56,7 +52,6 @@ class Replayer {
   Task<> Replay();
   LagSample SampleLag() const;
   void CheckLagGrowth();
-  void CheckStarvation();
   void RecordOverrun();
   // Asks for the entries after the last one in the queue.
   Task<Result<FetchEntriesReply>> FetchNext(uint64_t source_id, Duration timeout);
@@ -86,8 +81,6 @@ class Replayer {
   uint64_t mean_entry_blocks_ = 1;        // Of the last reply, rounded up.
   Backoff fetch_timeout_{kFetchTimeout, kMaxFetchTimeout};
   LagSample lag_sample_;
-  LagSample starvation_sample_;
-  bool is_starved_ = false;
   bool was_throttled_ = false;  // Entries awaited admission when the replay began.
   bool has_started_resync_ = false;
   TimePoint next_resync_time_;

@@ -402,7 +402,7 @@ void Replicator::StartPacingPhase(TimePoint now) {
 bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
   const uint64_t next_seq = member.GetProgress().durable_seq + 1;
   if (!member.IsFollowing()) return false;
-  if (member.GetProgress().has_starved_replay) return true;
+  if (member.GetProgress().has_starved_replica) return true;
   if (next_seq > window_.GetCompletedSeq()) return false;
   return next_seq < window_.GetFirstSeq() ||
          now - window_.GetCompletionTime(next_seq) > kLagTolerance + window_.GetCommitLatency() / 2;

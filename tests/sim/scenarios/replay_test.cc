@@ -30,8 +30,9 @@ Duration MeasureReplay(Scenario& scenario, Client& client) {
 class ReplayScenario {
  public:
   explicit ReplayScenario(uint64_t seed)
-      : scenario(seed, {.volume_block_counts = {4096},
-                        .node = {.journal_size = 64 * kMiB, .disk = {.long_delay_probability = 0}}}),
+      : scenario(seed,
+                 {.volume_block_counts = {4096},
+                  .node = {.journal_size = 64 * kMiB, .disk = {.long_delay_probability = 0}}}),
         client(scenario.Attach(kFirstGateway)) {
     scenario.WriteBlock(client, 0);
     scenario.RunFor(1s);

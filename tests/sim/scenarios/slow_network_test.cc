@@ -115,7 +115,7 @@ TEST_F(SharedLinkTest, EqualReplicaRejoinsAfterAPause) {
   EXPECT_GT(MeasureRate(15s), kLinkBytesPerSecond * 8 / 10);
   EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
-  EXPECT_GT(scenario_.GetEventCount("replica.replay_starved"), 0);
+  EXPECT_GT(scenario_.GetEventCount("replica.starved"), 0);
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
