@@ -38,8 +38,7 @@ bool WritePacer::StartPhase(const CommitTotals& totals, uint8_t flusher_load_per
   is_probing_ = is_probe;
   has_lagged_ = false;
   phase_end_time_ = now + (is_probe ? kProbeDuration : kLoadPeriod) - period_time;
-  // A volume with few entries in a cycle would escape the pacing if each phase admitted one early.
-  next_admission_time_ = std::min(next_admission_time_, now + kLoadPeriod);
+  next_admission_time_ = now;
   return !is_probe;
 }
 

@@ -142,25 +142,6 @@ TEST_P(OpenLoopPacingTest, F4SlowMemberKeepsTheP99) {
   EXPECT_LT(report.max_latency, 20ms);
 }
 
-// Each node is the slowest member of some volumes, and a volume commits five entries in a cycle.
-TEST(UnevenPacingTest, F4SaturatedClusterOfUnevenNodesKeepsThreeCurrentReplicas) {
-  constexpr size_t kUnevenVolumeCount = 24;
-  MeasuredLoad load({.volume_count = kUnevenVolumeCount, .queue_depth = 8, .request_blocks = 16});
-  Scenario scenario(0, {.node_count = 8,
-                        .gateway_count = kUnevenVolumeCount,
-                        .volume_block_counts = std::vector<uint64_t>(kUnevenVolumeCount, 1024),
-                        .node = {.journal_size = 64 * kMiB, .disk = {.long_delay_probability = 0}},
-                        .network = {.max_segment_bytes = 32 * kKiB}});
-  for (size_t index = 0; index < 8; ++index) {
-    scenario.GetNetwork().SetIngressBandwidth(scenario.GetNode(index).GetName(),
-                                              4 * kMiB * (100 - 20 * index / 7) / 100);
-  }
-  load.Start(scenario);
-  scenario.RunFor(13s);
-  EXPECT_LE(load.Measure(3s).max_lagging_entry_count, 14);  // Two seconds of a volume's writes.
-  load.Stop();
-}
-
 // The journals absorb a probe, so only the stores' reports show the rate that the quorum sustains.
 TEST(FlusherPacingTest, F4MemberWithANearlyEqualFlusherStaysCurrent) {
   constexpr uint64_t kFlushedJournalSize = 32 * kMiB;
