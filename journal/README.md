@@ -42,6 +42,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [How the controller replaces and deletes replicas](repair-and-deletion.md)
 - [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)
 - [One budget for background work](repair-budget.md)
+- [The replay](replay.md)
 - [A resync that keeps its progress, and flapping nodes](resync-progress.md)
 - [One holder for a store id](store-holders.md)
 - [Which replica a forced recovery keeps](forced-recovery.md)

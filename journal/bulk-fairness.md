@@ -37,14 +37,28 @@ so only large differences count. Each cell is the quiet volume's write p99 in ms
 
 The link is a `tbf` queue on the loopback interface, which all connections share in both directions. Three copies limit it to 38 MiB/s.
 
+**Below one piece.** One piece for each volume was the floor, and four volumes' three copies take 6.3 ms on 1 Gbit/s. A smaller window is now a gap after each piece, and a
+calibration runs at half of the window. Cells are as above, without the control. The first two rows alternated on ten cores of a loaded machine, with a first version whose increment shrank with the window.
+
+| Row | A floor of one piece | With gaps |
+|---|--:|--:|
+| `tail-bulk-write-link`: p99, ms | 28.3, 34.1, 23.3 | 11.4, 11.1, 10.3 |
+| Its bulk rate, MiB/s | 36.1, 34.8, 35.1 | 36.8, 36.5, 35.2 |
+| The same on an idle machine, one run each, with other changes between them | 12.3, 37.5 | 9.3, 37.2 |
+| `tail-bulk-write-disk`, likewise | 7.9, 186 | 5.0, 248 |
+| `tail-bulk-write`, likewise | 1.43, 1,437 | 1.45, 1,332 |
+
+In the simulator, the first version gave one volume nearly the whole link, because its base latency was the highest. A constant increment makes the shares more even, though not equal.
+Eight combinations of the increment, the target and the calibration's window all gave a p99 of 4.5 to 6.3 ms, against 6.1 to 6.7 with the floor.
+
 **Discards** pause for four times their duration while the store has small requests, unless it is short of space. In `tail-delete`, 640 MiB on ext4
 took 0.75 s before and 1.65 s now. The p99 did not show in that machine's noise: 15.5 ms beside a control of 16.2 before, and 7.9 beside 10.7 now.
 
 ## What remains
 
 - Bulk rates fall by 30 to 45% on loopback while small requests are present. Pieces of 64 KiB cost more CPU per byte, and reads are copied once more.
-- One piece for each bulk volume is the floor. Four volumes' three copies take 6.3 ms on 1 Gbit/s, so three times a quiet p99 is out of reach there. A lower floor
-  needs a window that the volumes of a gateway share.
+- Three times a quiet p99 is out of reach on a saturated link of 1 Gbit/s. One piece's three copies take 1.6 ms, and a request and its reply each wait for at least that.
+  It needs a separate connection for bulk data, with a lower priority in the network.
 - The first small request after 10 s without any meets the full queues.
 - A quiet volume that shares only a gateway with the bulk volumes, and no store, does not activate their windows.
 - The flusher's limit is in bytes, not in time.

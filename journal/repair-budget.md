@@ -27,7 +27,7 @@ Only the last was built.
   second late, and see the network. The lower rate applies. A confined gateway that reports false latencies can hold the rate at its minimum, and no lower.
 - A source queues a background read until its own budget allows it. Connections take turns, because a caller's timeout restarts only with payload on its connection.
   Returning a delay to the target instead would not bound the first burst.
-- Batches are 128 KiB beside clients, and 512 KiB otherwise.
+- Batches are 128 KiB. Those of an urgent copy, and a scrub's on a node without clients, are 512 KiB.
 - A replay is exempt from the rate: one that is slower than the writes ends in a resync, and a replaying member may be needed for the quorum at any moment.
 
 ## Finding the volumes without a quorum
@@ -64,15 +64,17 @@ These are single runs on a machine that builds were loading:
 | `repair-quorum-all --shrink 100`, 2 MiB a volume | An outage of 0.41 s, and a longest read of 16 ms. At this size the reference copy, 1.3 s, is mostly the polling of `status`. |
 | `repair-resync` with a control p99 of 105 ms | 30 s until all replicas were current, and a p99 of 700 ms. |
 
-`repair-drain` and `repair-scrub` have run only with `--shrink 20`, which shows that they work and nothing about speed. No row has run at its full size, at 90,000 writes/s, or on a disk.
+`repair-scrub` has run only with `--shrink 20`, which shows that it works and nothing about speed. No row has run at its full size, at 90,000 writes/s, or on a disk.
 In the simulator, on disks of 200 MiB/s, the p99 stays within twice the control (`F6ResyncYieldsToTheClientsOfItsSources`).
 
 ## What remains
 
-1. **The ratio is missed.** 1% of a 6 s resync is 60 ms, so its first moments can decide the p99. In them 200 replicas replay, flush, restart their logs and list blocks, and the budget covers none
-   of that. This is a guess: the next step is a plot of the worst latency in each 100 ms. Serving one replay read per loop iteration, of 256 KiB while others wait, was written in
-   "Move one replica, drain one store, and move data before a store fills" and taken out again, because there was no idle machine to measure it on.
+1. **The resync misses both targets** ([figures](../docs/performance.md#tails)). The first guess was the unbudgeted replay, which is now [scheduled](replay.md). The simulator showed another cause.
+   A target that had just returned had no clients, so it requested 32 MiB in batches of 512 KiB. With small batches alone, the ratio in `F6ResyncYieldsToTheClientsOfItsSources`
+   fell from 2.44 and 2.43 to 1.50 and 1.59 in the two of six seeds that had shown it. No write was paced in those runs, so that figure is the budget's alone. The test had hidden it,
+   because in most seeds it ended with a small volume's resync. The cost for an idle copy has not been measured.
 2. **Noise that the node does not cause lowers the rate too.** If a third of the intervals exceed 1.5 times the median interval's p99, the rate drifts to its minimum, and
-   the overloaded run above may have copied slowly for that reason. The allowed p99 should include the spread of the windows that were measured at the minimum rate.
+   the overloaded run above may have copied slowly for that reason. The allowed p99 should include the spread of the windows that were measured at the minimum rate. The baseline also falls to the lowest median
+   of a whole repair, and a target counts the appends of resyncing replicas, for which no client waits.
 3. The constants are first guesses. None has been tuned on real processes, and the two signals have not been measured separately.
 4. The rate is not exported as a metric. On a node without clients, the first requests meet an unlimited copy.

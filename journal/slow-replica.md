@@ -106,14 +106,34 @@ leave. The total rate then stays where it was, and the member never gains.
 - A member between two thirds and about 83% of its peers' rate costs up to a fifth of the rate, and still falls behind slowly.
 - Gateways need wall clocks within about 50 ms of each other to keep a member current. With worse clocks, clients lose nothing.
 - With 60% reads at depth 8, the last measurement had one volume drifting at 90% (1,808 ms after 4 s). Its reads' wait makes its write queue look shallow.
-- A replay fetches 1 MiB at a time, and reached 88% of a saturated link, just above the paced rate. One bulk volume with an equal member needed 45 s to rejoin (over 60 s when pacing began later), against 12 s
-  for smaller writes. It never did until the replay extended into the window: by two entries it rejoined at once, and by four or eight it left the window four more times.
-  Of four bulk volumes on equal links, three had not rejoined after 16 s, because the streaming one took the spare capacity. A pipelined replay is the next step.
-- When a member is left behind, the peers' journals, which the pacing has drained, absorb a burst of 1.6 times the median rate. The first policy had none, because it
-  followed a flusher of half the speed. `SlowFlusherTest` allows 1.7 for that case, and 1.3 otherwise.
+- When a member was left behind, the peers' drained journals absorbed a burst of 1.6 times the median rate. Saturated flushers now keep a limit of 1.1 times their rate for four more
+  cycles, and `SlowFlusherTest` allows 1.3 again. It covers 6.4 s. At 8.6 s of the same run, the member of half the speed was being paced again, and one window had 0.69 of the median.
+- **Uneven nodes under bulk writes.** See the next section.
 - **Nodes that are slow in turn.** A member counts toward commit only with the whole log. When the next node slows down, the quorum needs either that
   node or the previous one, which has seconds of backlog. No pacing that keeps F4 can prevent that backlog. Removing the stall needs commits that
   count a member with a gap in its log, and an attach that merges two logs.
+
+### A healthy node with more load than its peers
+
+On 372 nodes, 2,792 of 24,800 volumes were degraded with every node up. The simulator shows a likely cause: 24 saturating volumes on eight nodes whose links differ by up to 20%.
+A volume with two members on fast nodes has an unpaced rate far above its share of the slowest node. Nearly all volumes of that node are in the same position, so 80% of their
+unpaced rates still exceeds its capacity. With equal links, no lag grew.
+
+| Writes, and the slowest link | Worst lag after 26 to 29 s, in entries | If a phase does not reset the next admission time |
+|---|--:|--:|
+| 1 MiB, 80% | 39 | 8 |
+| 1 MiB, 65% | 66 | 84 |
+| 256 KiB, 90% | 14 | 16 |
+| 256 KiB, 80% | 17 | 20 |
+| 64 KiB, 90% | 40 | 28 |
+| 64 KiB, 85% of a link with a quarter of the rate | 8 | 8 |
+| 64 KiB, 80% | 48 | 150 |
+
+The last column was a wrong guess. Each phase admits one entry early, which is a fifth of a slow volume's cycle, but closing that leak helped only by chance. It is in the history as
+"Keep a paced volume's next admission time across phases". [Reports of a starved replica](replay.md#capacity-that-another-volume-takes) changed nothing here.
+
+The writer cannot tell this node from a slow one, because it sees only its own volume. The missing fact is each store's total append rate: a member whose store completes
+about as much as its peers' is healthy, and deserves back-pressure beyond a fifth. That is not built.
 
 ## A replica that never catches up
 

@@ -699,30 +699,26 @@ void CoarsenChangeRecords(Scenario& scenario, Client& client) {
   }
 }
 
-TEST_P(ResyncDamageTest, S9ResyncKeepsABlockThatItsOnlySourceHasDeferred) {
-  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
+// An unproven log makes C compare every block.
+void ExpectResyncKeepsDeferredBlock(uint64_t seed, bool is_full_resync) {
+  Scenario scenario(seed, {.volume_block_counts = {kLargeBlockCount}});
   const uint64_t write_id = DeferBlockOnB(scenario);
+  if (is_full_resync) ExceedSavedEpochCount(scenario);
   Client& client = scenario.Attach(kFirstGateway);
   CoarsenChangeRecords(scenario, client);
   scenario.GetNode(kA).Kill();
   scenario.StartNodes({kC});
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
-  EXPECT_EQ(scenario.GetEventCount("replica.resync_full"), 0);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_full") > 0, is_full_resync);
   EXPECT_GT(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
 }
 
-// The log of C is unproven, so it compares every block. The change record does not exempt block 0.
+TEST_P(ResyncDamageTest, S9ResyncKeepsABlockThatItsOnlySourceHasDeferred) {
+  ExpectResyncKeepsDeferredBlock(GetParam(), /*is_full_resync=*/false);
+}
+
 TEST_P(ResyncDamageTest, S9FullResyncKeepsABlockThatItsOnlySourceHasDeferred) {
-  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
-  const uint64_t write_id = DeferBlockOnB(scenario);
-  ExceedSavedEpochCount(scenario);
-  Client& client = scenario.Attach(kFirstGateway);
-  CoarsenChangeRecords(scenario, client);
-  scenario.GetNode(kA).Kill();
-  scenario.StartNodes({kC});
-  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
-  EXPECT_GT(scenario.GetEventCount("replica.resync_full"), 0);
-  EXPECT_GT(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
+  ExpectResyncKeepsDeferredBlock(GetParam(), /*is_full_resync=*/true);
 }
 
 TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableCopyOfADeferredBlock) {
