@@ -12,3 +12,19 @@
 | A fenced device | Its I/O is failed once a read has stalled for 5 s and `volume map` reports the volume lost | Either sign alone. An outage stalls reads, and a loss of etcd hides volumes that still work |
 
 The driver lists neither volumes nor snapshots, which CSI allows.
+
+## Runs with upstream's programs
+
+CI cannot build these, so `tests/cluster/test_csi.py` has its own client. The node's side ran in an emulated guest with Linux 6.1, while other work kept the machine's load average between 90 and 150.
+
+| Run | Result |
+|---|---|
+| csi-sanity (csi-test v5, specification 1.14), file system mode | 65 passed, none failed. 42 were skipped and 1 is pending upstream |
+| The same in block mode, first run | 64 passed. In one, `volume map` did not get its connection to etcd within 3 s, and the driver answered `UNAVAILABLE`, which Kubernetes retries and csi-sanity does not |
+| Block mode, second run | 65 passed, none failed |
+| Kubernetes 1.34.3: API server, controller manager, and a kubelet on containerd 1.6.20, with upstream's provisioner, attacher and registrar | Two claims, one of them in block mode, were bound. A pod wrote to both. A second pod read the block volume and a clone of the other. All three were then detached and deleted |
+
+In the last run the API server accepted `csi/kubernetes`, and the sidecars had only its `ClusterRole`. The driver and the sidecars ran as plain processes, and the sidecars were built from
+upstream's latest source, not the tags that the manifests name. One `NodeStageVolume` exceeded the kubelet's 2 minutes. Its repetitions got `ABORTED` until it had finished, and the pod then started.
+
+Not run: the container image, the manifests' pods, the resizer and the snapshotter, two kubelets, and KubeVirt. The node test of `test_csi.py` also passed once with XFS. Our own tests cover expansion, snapshots, fencing and two attachments through CSI's calls.

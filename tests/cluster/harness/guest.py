@@ -52,11 +52,13 @@ for module in {" ".join(_MODULES)}; do insmod /modules/$module.ko; done
 exec 3<>/dev/ttyS1
 stty raw -echo <&3
 echo ready >&3
-while read -r script <&3; do
+# In a subshell, because the exit of an orphan makes process 1 drop the line that it is reading.
+(while read -r script <&3; do
   echo "$script" | base64 -d >/tmp/script
   sh -e /tmp/script </dev/null >/tmp/output 2>&1
   echo "$? $(base64 -w 0 /tmp/output)" >&3
-done
+done)
+exit
 """
 
 
