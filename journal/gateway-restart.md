@@ -75,5 +75,6 @@ The rest is the exec and the start (38 to 48 ms), the lookups and three round tr
 - **After a power cut of everything**, the replicas stayed reserved for 7 s for a plain client whose gateway had died with them. A gateway now
   keeps each volume's last session id in its [file of commits](../docs/disk-format.md#a-gateways-file-of-commits), and presents the id that an
   earlier process left. That session cannot return, so the reservation protects nobody. A gateway on another host still waits.
+  After SIGKILL of every process with `--volatile-cache`, the first write completed 0.47, 0.56 and 0.63 s after `dev up` began, against 7.6 to 7.7 s in release 0.3 and through another gateway.
 - **A lookup that timed out** refused its NBD client, although etcd was only overloaded. It is now repeated for 30 s. A refused connection to
   etcd still fails at once.

@@ -86,12 +86,47 @@ An idle volume's last entry also holds up its store's flusher for that long.
 **So the commit mark waits 50 ms again**, and only the other two changes remain. Their gain alone was not measured. A wider window for a loss is the
 wrong price for packets that a volume with the mission's 750 writes/s never sends.
 
+### The six segments of a quiet write
+
+A lone write costs each member the entry, its acknowledgement, the commit mark and the reply to that, and two pure TCP acknowledgements from the gateway. The bare
+network needs three, which is the factor of 2.0 at full size. This is derived from the protocol and Linux's rules, and not from a capture. A mark after 30 ms would carry
+the first pure acknowledgement, which leaves at 40 ms, but volumes with 25 writes/s would send as many more marks as they save. A store that does not answer the mark sends a pure
+acknowledgement instead. Neither was built.
+
+## Packets of the fleet load
+
+16 volumes on a Xeon VM, two alternating runs. A write and its 0.43 reads need 5.7 segments if the third copy is free.
+
+| Segments a write, at this many writes/s a volume | 300 | 740 |
+|---|--:|--:|
+| Third copy at once | 8.6, 8.4 | 8.0, 8.2 |
+| Delayed, and sent when the quorum takes 1.5 times its mean (kept) | 7.3, 7.4 | 6.6, 6.4 |
+| The same at 3 times | 7.2, 7.1 | 6.4, 6.3 |
+| The same at 10 times | 7.0, 7.2 | 6.4, 6.2 |
+
+The guess was that late quorums waste a packet a write. They cost at most 0.3, and the later hedges had the higher p99 in these noisy runs. Another 0.3 to 0.4 are pure acknowledgements.
+So the load is within 15% of its protocol's packets.
+
+**The third copy with a write.** A volume at 750 writes/s sleeps about 0.5 times a write for the delayed copy's timer and its acknowledgement. A variant sent the waiting entries with the current
+one if the previous interval predicted no other before the deadline. In three alternating runs the sleeps fell from 2.54, 2.45 and 2.41 to 2.34, 2.37 and 2.26, and the CPU time from 122, 127 and 119 µs to
+106, 122 and 118. It added 0.07 segments, and gained nothing beside 30% reads, so it was dropped.
+
+**Datagrams.** One thread sent 4,200 bytes and an 80-byte reply over one of 200 loopback socket pairs at a time, with an `epoll_wait` before each receive. These are the sender's µs an exchange, in three runs:
+
+| MTU | TCP | UDP | UDP with GSO and GRO |
+|--:|--:|--:|--:|
+| 65,536 | 4.5, 4.5, 4.6 | 3.0, 3.1, 3.5 | 2.7, 3.1, 3.2 |
+| 1,500 | 5.5, 6.3, 6.4 | 5.7, 5.9, 6.6 | 3.1, 3.1, 3.2 |
+
+At 2.3 exchanges a write, datagrams would save a gateway 3 to 7 µs of its 41 to 75, before retransmission and congestion control. An exchange costs a gateway about twice these figures, probably because its peer is on another
+core and may sleep, which datagrams do not change. They were not built.
+
 ## What stands in the way
 
 | Target | Measured | Limit |
 |---|--:|---|
 | `hosts-closed`: 35 µs | 33 µs on one saturated thread; 74 to 77 on 32 cores | Kernel TCP between distant cores, and waking the peers. Only fewer packets or datagrams would lower it. |
-| One volume at 750 writes/s: 100 µs | 133 µs without polling | A write sleeps 2.3 times, for 20% of the time. Waking the stores and the client is another 18%, and the caches are cold after each sleep. |
+| One volume at 750 writes/s: 100 µs | 119 to 133 µs without polling | A write sleeps 2.3 times, for 20% of the time. Waking the stores and the client is another 18%, and the caches are cold after each sleep. |
 | Deep and sequential writes | 9 µs a write, and 2.4 ms a MiB, on one thread | 30% to 36% is the kernel zeroing the pages of its socket buffers, and 8% to 19% filling them. `MSG_ZEROCOPY` copies anyway on loopback, and `splice` would help only unencrypted connections, which never leave a host. Several volumes use several threads; one volume cannot. |
 
 Not tried: sending a read's data by reference (7% of a deep read, but it pins receive buffers while the client's socket is full), and
