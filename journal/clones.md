@@ -63,3 +63,36 @@ A flatten is refused while the clone has snapshots. Copying into them would need
 | A client that writes the changed blocks back, and a field of the layout that keeps other clients out meanwhile | Chosen. Newer snapshots preserve the overwritten blocks as for any write. The volume is unavailable from an interruption until a controller has finished |
 
 The command attaches before it sets the field, so a VM that wins the race keeps its disk.
+
+## Checks
+
+`walbd_sim --clones` gives each clone, and each volume that is rolled back, the content of its snapshot, so every read checks P9. Each bug of `tests/mutations/clones/` was enabled alone.
+
+| Deliberate bug | Of 60 seeds | Scenarios that fail |
+|---|--:|---|
+| `discard-makes-hole` | 16 | Seven |
+| `zero-patch-makes-hole` | 6 | Two of `CloneTest` |
+| `standby-ignores-parent` | 3 | None |
+| `flatten-overwrites-write` | 1 | The command that resumes after a client |
+| `flatten-ends-early` | 2 | The same |
+| `flatten-resends-copies` | 0 | The same |
+| `parent-revision-stays` | 0 | The concurrent cloning and deletion |
+| `rollback-admits-clients` | 2 | The command that is killed at any time |
+| `rollback-writes-zeros-to-clone` | 3 | The rollback of a clone |
+| `rollback-keeps-version` | 0 | The saved guest |
+
+## Many clones of one parent
+
+[The figures](../docs/performance.md#clones) come from a machine with a load average of 60 to 150 from other work, on 10 cores at top priority, with one run each.
+
+The first run of `clone-readers` gave the quiet volume a p99 of 3,624 ms, against 5.4 ms alone, and the clones got 17,175 of their 20,000 reads/s. Two causes were suspected, and were
+changed together, so their shares are unknown:
+
+- A snapshot's read went to the next member after a fixed 50 ms, which triples an overload and so sustains it. The delay is now at least three times the recent mean.
+- A replica ran up to 512 such reads at once, in the loop that serves its store's other volumes. It now runs eight small ones, or one large one.
+
+The p99 was then 26 ms against 2.9 ms, with all reads served. That still misses twice the control. The row has only three nodes, so they also serve the clones' own replicas. Whether
+the parent's reads or the machine cause the rest is not known.
+
+The fleet load on fresh clones reached 51% of the closed loop on full volumes. A part of that is the first write to each page of tmpfs, which any new volume pays. Against new volumes that are no clones,
+whose reads are holes, three alternating runs of 2 s with 30% reads gave 93%, 69% and 74%.

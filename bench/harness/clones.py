@@ -77,7 +77,8 @@ def measure_commands(context: Context, row: Row) -> Measurement:
         # Every extent is allocated, as in a full volume. No command here reads the others' data.
         cluster.run_admin_command("volume", "create", "large", "--size", large_size)
         write_blocks(cluster, "large", {"rw": f"write:{EXTENT_SIZE - BLOCK_SIZE}",
-                                        "size": large_size, "number_ios": large_size // EXTENT_SIZE})
+                                        "size": large_size,
+                                        "number_ios": large_size // EXTENT_SIZE})
         cluster.run_admin_command("snapshot", "create", "large", "image")
         for name, metric in (("first", "clone_ms"), ("second", "second_clone_ms")):
             metrics[metric] = 1000 * time_command(cluster, "volume", "clone", "large", name,
@@ -113,7 +114,7 @@ def measure_commands(context: Context, row: Row) -> Measurement:
 
 def measure_beside_readers(reader_count: int, context: Context, row: Row) -> Measurement:
     """The readers use the other gateways, and read uniformly from an image that no cache holds."""
-    reader_count = reader_count if not context.is_quick else min(reader_count, 6)
+    reader_count = min(reader_count, 6) if context.is_quick else reader_count
 
     def measure(load: SteppedLoad) -> Measurement:
         cluster = load.cluster

@@ -69,18 +69,23 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   // An import that any layout shows as complete is complete.
   successor.settings.is_importing = std::ranges::all_of(
       layouts, [](const VolumeLayout& layout) { return layout.settings.is_importing; });
-  // A snapshot that any layout lists may have been confirmed.
+  // A snapshot that any layout lists may have been confirmed, unless a quorum has accepted another.
+  const bool is_accepted = IsLayoutAccepted(volume, *safe_layout);
   SnapshotSettings& snapshots = successor.settings.snapshots;
   snapshots.EndRequest(snapshots.requested_id);
+  if (is_accepted) snapshots.records = safe_layout->settings.snapshots.records;
   for (const VolumeLayout& layout : layouts) {
     const SnapshotSettings& other = layout.settings.snapshots;
     snapshots.request_generation = std::max(snapshots.request_generation, other.request_generation);
+    if (is_accepted) continue;
     for (const SnapshotRecord& snapshot : other.records) snapshots.Adopt(snapshot);
   }
   MergeCloneSettings(layouts, successor.settings.clone);
+  std::erase_if(successor.settings.clone.cloned_snapshot_ids,
+                [&snapshots](uint64_t id) { return !snapshots.HasId(id); });
   // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a
   // VM take the volume.
-  if (IsLayoutAccepted(volume, *safe_layout)) {
+  if (is_accepted) {
     successor.settings.handover = safe_layout->settings.handover;
     successor.settings.rollback = safe_layout->settings.rollback;
     successor.settings.unsettled_handover = safe_layout->settings.unsettled_handover;

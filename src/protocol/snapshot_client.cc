@@ -130,7 +130,7 @@ Task<Result<BlockData>> ReadSnapshotFromMembers(StoreClient& client, std::vector
                                                 uint64_t snapshot_id,
                                                 std::vector<BlockRange> ranges,
                                                 ReadPriority priority, DamageReport damage_report,
-                                                AncestorTicket ticket) {
+                                                AncestorTicket ticket, Duration usual_latency) {
   std::optional<BlockData> data;
   const auto merge_reply = [&data, block_count = CountBlocks(ranges)](ReadBlocksReply& reply) {
     if (!IsValidBlockData(reply.data, block_count)) return ReplyUse::kMalformed;
@@ -141,7 +141,8 @@ Task<Result<BlockData>> ReadSnapshotFromMembers(StoreClient& client, std::vector
       {.ranges = std::move(ranges), .priority = priority}, snapshot_id, ticket};
   MemberCalls<ReadSnapshotRequest> calls(client, members, std::move(request), merge_reply);
   std::optional<Duration> hedge_delay;
-  if (priority == ReadPriority::kForeground) hedge_delay = kForegroundHedgeDelay;
+  if (priority == ReadPriority::kForeground)
+    hedge_delay = std::max(kForegroundHedgeDelay, 3 * usual_latency);
   const Status status = co_await calls.Run(hedge_delay);
   if (data && (status || damage_report == DamageReport::kFromAnyMember)) co_return std::move(*data);
   co_return std::unexpected(GetCallError(status));

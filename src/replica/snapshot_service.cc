@@ -9,6 +9,10 @@ namespace walbd {
 namespace {
 
 constexpr Duration kMarkerTimeout = 500ms;
+// Any number of clones may read one replica. These blocks bound the work that they add to one
+// iteration of its loop, in which the store's other volumes wait (journal/clones.md).
+constexpr uint64_t kMaxActiveReadCost = 64;
+constexpr uint64_t kMinReadCost = 8;
 
 }  // namespace
 
@@ -90,12 +94,38 @@ Task<Result<ListBlocksReply>> SnapshotService::Answer(ListSnapshotBlocksRequest 
   co_return reply;
 }
 
+Task<> SnapshotService::AcquireReadTurn(uint64_t cost) {
+  if (waiting_reads_.empty() && active_read_cost_ < kMaxActiveReadCost) {
+    active_read_cost_ += cost;
+    co_return;
+  }
+  Future<> admitted;
+  waiting_reads_.emplace_back(cost, admitted.MakeCallback());
+  co_await admitted;
+  co_await Sleep(core_.loop, Duration::zero());
+}
+
+void SnapshotService::ReleaseReadTurn(uint64_t cost) {
+  active_read_cost_ -= cost;
+  while (!waiting_reads_.empty() && active_read_cost_ < kMaxActiveReadCost) {
+    auto [next_cost, admit] = std::move(waiting_reads_.front());
+    waiting_reads_.pop_front();
+    active_read_cost_ += next_cost;
+    admit();
+  }
+}
+
+// A task is destroyed only with the service, so a turn needs no release then.
 Task<Result<ReadBlocksReply>> SnapshotService::Answer(ReadSnapshotRequest request) {
   if (Status valid = ValidateReadRanges(request.ranges, core_.log.GetBlockCount()); !valid)
     co_return std::unexpected(valid.error());
   const Status prepared = co_await PrepareRead(request.snapshot_id);
   if (!prepared) co_return std::unexpected(prepared.error());
+  const uint64_t cost = std::max(CountBlocks(request.ranges), kMinReadCost);
+  const bool takes_turn = request.priority == ReadPriority::kForeground;
+  if (takes_turn) co_await AcquireReadTurn(cost);
   Result<BlockData> data = co_await keeper_.ReadBlocks(request.snapshot_id, request.ranges);
+  if (takes_turn) ReleaseReadTurn(cost);
   if (!data) co_return std::unexpected(data.error());
   co_return ReadBlocksReply{.data = std::move(*data)};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <utility>
 
 #include "protocol/snapshot_messages.h"
 #include "replica/replica_core.h"
@@ -9,7 +11,7 @@
 
 namespace walbd {
 
-// Answers the requests of protocol/snapshot_messages.h. It keeps no state.
+// Answers the requests of protocol/snapshot_messages.h.
 class SnapshotService {
  public:
   SnapshotService(ReplicaCore& core, SnapshotKeeper& keeper) : core_(core), keeper_(keeper) {}
@@ -20,6 +22,9 @@ class SnapshotService {
   Task<Result<ReadBlocksReply>> Answer(ReadSnapshotRequest request);
 
  private:
+  // Resumes when the earlier reads leave room for `cost`, which the caller later releases.
+  Task<> AcquireReadTurn(uint64_t cost);
+  void ReleaseReadTurn(uint64_t cost);
   // Resumes when the entries up to `seq` are flushed.
   Task<Status> FlushThrough(uint64_t seq);
   // Resumes when the marker of `snapshot_id` is flushed too, if it is committed.
@@ -33,6 +38,8 @@ class SnapshotService {
   ReplicaCore& core_;
   SnapshotKeeper& keeper_;
   SnapshotSet& snapshots_ = core_.log.GetSnapshots();
+  uint64_t active_read_cost_ = 0;
+  std::deque<std::pair<uint64_t, Callback<>>> waiting_reads_;  // With their costs.
 };
 
 }  // namespace walbd

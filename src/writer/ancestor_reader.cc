@@ -14,9 +14,10 @@ AncestorReader::AncestorReader(StoreClient& client, const VolumeLayout& layout,
                                AncestorAccess access,
                                const SnapshotSource::FailureHandler& on_failure)
     : layout_(layout), cache_(access.cache) {
+  const LayoutLookup find_layout = std::move(access.find_layout);
   for (const Ancestor& ancestor : layout.settings.clone.ancestors) {
     sources_.push_back(
-        std::make_unique<AncestorSource>(client, layout, ancestor, access.find_layout, on_failure));
+        std::make_unique<AncestorSource>(client, layout, ancestor, find_layout, on_failure));
   }
 }
 

@@ -49,11 +49,18 @@ Task<> Flattener::RunPasses() {
   }
 }
 
+Task<> Flattener::WaitForLastCommit() {
+  if (last_commit_) std::ignore = co_await *last_commit_;
+  last_commit_.reset();
+}
+
+// It reads the ancestors while the previous copy commits.
 Task<> Flattener::CopyIntoHoles(BlockRange blocks) {
   const Buffer content = Buffer::AllocateZeroed(size_t{blocks.count} * kBlockSize);
   const std::vector<BlockRange> all_blocks(1, blocks);
   // After an error, the blocks that could be read are copied, and the others are zeros.
   std::ignore = co_await ancestors_.FillHoles(blocks.first, content, all_blocks);
+  co_await WaitForLastCommit();
 
   // A block is inherited if the read shows a hole, and no entry that the read may have missed
   // covers it. Nothing suspends between the read's completion and the appends.
@@ -82,9 +89,7 @@ Task<> Flattener::CopyIntoHoles(BlockRange blocks) {
   }
   if (entries.empty()) co_return;
   loop_.CountEvent("writer.flatten_copied");
-  Future<Status> committed;
-  replicator_.AppendCopies(std::move(entries), committed.MakeCallback());
-  std::ignore = co_await committed;
+  replicator_.AppendCopies(std::move(entries), last_commit_.emplace().MakeCallback());
 }
 
 }  // namespace walbd

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <optional>
 
 #include "base/task.h"
 #include "writer/ancestor_reader.h"
@@ -22,12 +22,14 @@ class Flattener {
  private:
   bool IsRequested() const { return replicator_.GetLayout().settings.clone.is_flattening; }
   Task<> RunPasses();
+  Task<> WaitForLastCommit();
   // `blocks` has at most kMaxReadBlocks blocks.
   Task<> CopyIntoHoles(BlockRange blocks);
 
   EventLoop& loop_;
   Replicator& replicator_;
   AncestorReader& ancestors_;
+  std::optional<Future<Status>> last_commit_;
   TaskGroup task_;
 };
 

@@ -11,6 +11,7 @@ namespace walbd {
 namespace {
 
 constexpr Backoff kSnapshotRetryDelay(5ms, 500ms);
+constexpr Duration kMaxCountedLatency = 300ms;  // A read may have waited through an outage.
 constexpr size_t kMaxCachedPageCount = 8;
 
 // `first_block` is within `page`.
@@ -60,9 +61,12 @@ Task<Result<BlockData>> SnapshotSource::ReadBlocks(std::vector<BlockRange> range
                                                    ReadPriority priority) {
   const auto read = [&] {
     return ReadSnapshotFromMembers(client_, members_, snapshot_id_, ranges, priority,
-                                   DamageReport::kFromAllVoters, ticket_);
+                                   DamageReport::kFromAllVoters, ticket_, mean_latency_);
   };
+  const TimePoint start_time = client_.GetLoop().GetTime();
   Result<BlockData> data = co_await RunWithRetries<BlockData>(read, 0);
+  const Duration latency = std::min(client_.GetLoop().GetTime() - start_time, kMaxCountedLatency);
+  if (data) mean_latency_ += (latency - mean_latency_) / 8;
   if (!data || data->damaged_indexes.empty()) co_return data;
   co_return MakeError(ErrorCode::kCorruption,
                       "block {} of snapshot {:016x} is damaged on all replicas",

@@ -55,6 +55,7 @@ class SnapshotSource {
   const uint64_t snapshot_id_;
   const FailureHandler on_failure_;
   AncestorTicket ticket_;
+  Duration mean_latency_{};       // Of the recent reads that have succeeded.
   std::vector<Member> members_;   // In the order in which they are asked.
   std::deque<CachedPage> pages_;  // The newest is first. A client may ask for one extent at a time.
 };

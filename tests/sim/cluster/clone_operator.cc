@@ -23,6 +23,12 @@ Task<> RunAndNotify(Task<T> task, Callback<T> done) {
   done(std::move(result));
 }
 
+template <typename T>
+Task<> RunAfterDelay(EventLoop& loop, Duration delay, Task<T> task, T& result) {
+  co_await Sleep(loop, delay);
+  result = co_await std::move(task);
+}
+
 // Destroys `command` after `lifetime`, as the death of its process does.
 template <typename T>
 Task<Result<T>> RunForAtMost(EventLoop& loop, Task<Result<T>> command,
@@ -162,13 +168,10 @@ Task<> CloneOperator::RaceCloneWithDeletion(Snapshot& snapshot) {
   const size_t delayed_index = random_.GenerateBelow(2);
   const Duration delay = random_.GenerateLogUniform(1, 20'000) * 1us;
   EventLoop& loop = cluster_.GetAdmin().GetProcess();
-  const IndexedTask run_command = [&](size_t index) -> Task<> {
-    co_await Sleep(loop, index == delayed_index ? delay : Duration::zero());
-    if (index == 0) {
-      clone = co_await Clone(snapshot);
-    } else {
-      deleted = co_await DeleteSnapshot(snapshot);
-    }
+  const IndexedTask run_command = [&](size_t index) {
+    const Duration own_delay = index == delayed_index ? delay : Duration::zero();
+    if (index == 0) return RunAfterDelay(loop, own_delay, Clone(snapshot), clone);
+    return RunAfterDelay(loop, own_delay, DeleteSnapshot(snapshot), deleted);
   };
   co_await RunConcurrently(loop, 2, 2, run_command);
   cluster_.GetSimulation().CountEvent("client.clone_raced_deletion");

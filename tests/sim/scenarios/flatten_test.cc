@@ -26,14 +26,18 @@ class FlattenTest : public ScenarioTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, FlattenTest, ScenarioTest::GetSeeds());
 
 TEST_P(FlattenTest, P9OverwritesNoConcurrentWriteAndStallsNoRequest) {
-  WorkloadOptions options = kMixedWorkload;
-  options.queue_depth = 4;
-  options.long_range_probability = 0;
-  Client& client = scenario.AttachVolume(clone, options);
-  client.workload.AddRequests(100'000);
-  ASSERT_TRUE(Flatten());
+  Client& client = scenario.AttachVolume(clone, {.queue_depth = 64, .unaligned_probability = 0.1});
+  scenario.WriteBlock(client, 0);
+  Status status;
+  TaskGroup command;
+  command.Spawn(AssignResult(scenario.GetOperator().Flatten(clone), status));
+  // An earlier load would leave few holes for the later copies.
+  scenario.WaitUntil("a copy is appended",
+                     [&] { return scenario.GetEventCount("writer.flatten_copied") > 0; });
+  scenario.RunWorkload(client, 1000);
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  ASSERT_TRUE(status) << status.error().message;
   DeleteParent();
-  client.workload.Stop();
   EXPECT_GT(scenario.GetEventCount("writer.flatten_yielded_to_write"), 0);
   EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
 }

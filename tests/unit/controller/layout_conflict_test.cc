@@ -93,6 +93,13 @@ TEST(LayoutConflictGrantTest, RestoredRecordDoesNotBringBackAnEndedGrant) {
   }
 }
 
+TEST(LayoutConflictSnapshotTest, DeletionStandsOnlyIfAQuorumHasAcceptedIt) {
+  const VolumeSettings recorded{.snapshots = {.records = {{.id = 7, .name = "daily"}}},
+                                .clone = {.cloned_snapshot_ids = {7}}};
+  EXPECT_EQ(ResolveSettings(recorded, {}, /*lost_count=*/2), VolumeSettings());
+  EXPECT_EQ(ResolveSettings(recorded, {}, /*lost_count=*/1), recorded);
+}
+
 TEST(LayoutConflictGrantTest, AcceptedHandoverKeepsItsGrant) {
   const VolumeSettings lost{.handover = Handover{"destination", 5},
                             .granted_gateways = {"destination", "source"}};
