@@ -11,9 +11,6 @@ namespace {
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
 constexpr uint64_t kMaxWritingBytesBesideSmallRequests = kMiB;
 constexpr uint64_t kMinWritingCount = 8;  // Of merged writes in those bytes.
-// A thread submits writes once in an iteration, in which it can append a block in about this time.
-constexpr Duration kIterationTimePerWrite = 3us;
-constexpr uint64_t kMaxWritesPerFlusher = 16;
 // The most blocks that are sorted in one step.
 constexpr ptrdiff_t kMaxSortSize = 2048;
 
@@ -45,14 +42,6 @@ uint64_t BlockWriter::GetMaxWritingBytes() const {
   return has_small_requests_ ? kMaxWritingBytesBesideSmallRequests : kMaxWritingBytes;
 }
 
-// With a fixed count, the flusher of a saturated thread falls behind beside an idle device. A
-// thread that waits for its device has no queueing delay, and so keeps the device's queue short.
-size_t BlockWriter::GetMaxWriteCount(uint64_t write_size) const {
-  const uint64_t extra_count = loop_.GetQueueingDelay() / kIterationTimePerWrite;
-  return std::min({flusher_count_ + extra_count, flusher_count_ * kMaxWritesPerFlusher,
-                   GetMaxWritingBytes() / write_size});
-}
-
 size_t BlockWriter::MergeBlocks(size_t first, BufferList& data) const {
   size_t end = first;
   for (size_t run = first;
@@ -78,7 +67,8 @@ Task<> BlockWriter::WriteBlocks(std::function<void(double)> on_progress) {
   for (size_t first = 0, end = 0; first < blocks_.size(); first = end) {
     BufferList data;
     end = MergeBlocks(first, data);
-    const size_t limit = GetMaxWriteCount((end - first) * kBlockSize);
+    const size_t limit =
+        std::min(get_window_(), GetMaxWritingBytes() / ((end - first) * kBlockSize));
     // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
     if (flushers.GetCount() >= limit) {
       co_await flushers.WaitUntilAtMost(limit * 3 / 4);

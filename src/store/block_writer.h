@@ -20,14 +20,13 @@ struct BlockWrite {
 // Writes a set of blocks in the order of their device offsets, with adjacent ones merged.
 class BlockWriter {
  public:
-  // `flusher_count` writes are in flight, or more while `loop` is saturated. If the store
-  // `has_small_requests`, fewer bytes are.
-  BlockWriter(EventLoop& loop, StoreDevice& device, WorkPacer& pacer, uint32_t flusher_count,
+  // `get_window` returns the most writes in flight. If the store `has_small_requests`, fewer bytes
+  // are.
+  BlockWriter(StoreDevice& device, WorkPacer& pacer, std::function<uint64_t()> get_window,
               bool has_small_requests, std::vector<BlockWrite> blocks)
-      : loop_(loop),
-        device_(device),
+      : device_(device),
         pacer_(pacer),
-        flusher_count_(flusher_count),
+        get_window_(std::move(get_window)),
         has_small_requests_(has_small_requests),
         blocks_(std::move(blocks)) {}
 
@@ -40,14 +39,12 @@ class BlockWriter {
 
  private:
   uint64_t GetMaxWritingBytes() const;
-  size_t GetMaxWriteCount(uint64_t write_size) const;
   // Sets `data` to one write that starts at blocks_[first], and returns the index after it.
   size_t MergeBlocks(size_t first, BufferList& data) const;
 
-  EventLoop& loop_;
   StoreDevice& device_;
   WorkPacer& pacer_;
-  const uint32_t flusher_count_;
+  std::function<uint64_t()> get_window_;
   const bool has_small_requests_;
   std::vector<BlockWrite> blocks_;
 };

@@ -24,7 +24,7 @@ void RecordNewExtents(StoreCore& core, const FlushPlan& plan) {
 }
 
 Task<> WritePlannedBlocks(StoreCore& core, FlushPlan& plan, const FlushOptions& options) {
-  BlockWriter writer(core.loop, core.device, core.flush_pacer, options.flusher_count,
+  BlockWriter writer(core.device, core.flush_pacer, options.get_window,
                      core.shared->HasSmallRequests(core.loop.GetTime()), std::move(plan.writes));
   OperationCounter earlier_reads = core.region.TakeReads();
   co_await writer.SortBlocks();

@@ -10,8 +10,8 @@
 namespace walbd {
 
 struct FlushOptions {
-  uint32_t flusher_count = 1;  // The most writes in flight.
-  uint64_t entry_count = 0;    // In the round's batches.
+  std::function<uint64_t()> get_window;  // Returns the most writes in flight.
+  uint64_t entry_count = 0;              // In the round's batches.
   // Receives the fraction of the writes that is complete.
   std::function<void(double)> on_progress;
 };

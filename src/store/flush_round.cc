@@ -90,7 +90,7 @@ Task<> FlushRound::Run() {
     if (pacer_.CountWork(plan.writes.size() - write_count)) co_await pacer_.Yield();
   }
   cost_ = plan.cost;
-  const FlushOptions options{.flusher_count = flusher_count_,
+  const FlushOptions options{.get_window = get_window_,
                              .entry_count = entry_count_,
                              .on_progress = [this](double fraction) { ReportProgress(fraction); }};
   co_await ExecuteFlushPlan(core_, std::move(plan), options, result_);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "store/checkpointer.h"
@@ -18,12 +20,13 @@ namespace walbd {
 // - A block is written once in a round. A round starts writing after the previous round's writes.
 class FlushRound {
  public:
-  // `start_time` includes any wait for the checkpointer.
-  FlushRound(StoreCore& core, Checkpointer& checkpointer, uint32_t flusher_count,
+  // `get_window` returns the most writes in flight. `start_time` includes any wait for the
+  // checkpointer.
+  FlushRound(StoreCore& core, Checkpointer& checkpointer, std::function<uint64_t()> get_window,
              TimePoint start_time)
       : core_(core),
         checkpointer_(checkpointer),
-        flusher_count_(flusher_count),
+        get_window_(std::move(get_window)),
         report_time_(start_time) {}
 
   // Batches are added in journal order.
@@ -50,7 +53,7 @@ class FlushRound {
   StoreCore& core_;
   WorkPacer& pacer_ = core_.flush_pacer;
   Checkpointer& checkpointer_;
-  const uint32_t flusher_count_;
+  std::function<uint64_t()> get_window_;
   std::vector<ReplicaFlush> replicas_;
   std::vector<std::shared_ptr<ReplicaRecord>> deleted_replicas_;
   const uint64_t start_position_ = core_.flushed_state.position;

@@ -346,6 +346,7 @@ void Journal::WritePayloadThenHeader(Batch& batch) {
 void Journal::OnBatchWritten(Batch& written_batch) {
   written_batch.is_written = true;
   write_latency_.Record(loop_.GetTime() - written_batch.submit_time);
+  waits_for_device_ = loop_.GetTime() > written_batch.submit_time;
   if (!batches_[durable_count_].is_written) return;
   for (; durable_count_ < submitted_count_ && batches_[durable_count_].is_written;
        ++durable_count_) {

@@ -107,6 +107,8 @@ class Journal {
   // first. A discard takes a hundredth of that space, but as much memory.
   uint64_t GetMaxEntryCount() const;
 
+  // False if the last write completed in the iteration that submitted it, as on tmpfs.
+  bool WaitsForDevice() const { return waits_for_device_; }
   uint64_t GetBatchCount() const { return batch_count_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   const DurationHistogram& GetWriteLatency() const { return write_latency_; }
@@ -171,6 +173,7 @@ class Journal {
   uint64_t batch_count_ = 0;
   uint64_t written_bytes_ = 0;
   DurationHistogram write_latency_;
+  bool waits_for_device_ = false;
   Timer submit_timer_;
   Timer commit_timer_;
   Timer callback_timer_;

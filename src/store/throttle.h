@@ -37,12 +37,12 @@ class Throttle {
   void RecordFlush(uint64_t position, double block_count, Duration duration);
   void OnSpaceFreed();
 
+  // The unflushed fraction of the journal. It follows the flusher's progress within a round.
+  double GetFill() const;
   Duration GetTotalDelay() const { return total_delay_; }
 
  private:
   bool HasSpace() const;
-  // Unlike the tail, it follows the flusher's progress within a round.
-  double GetFill() const;
   // Returns the time that one block takes at the admitted rate.
   Duration GetBlockTime() const;
   void GrantTurns();

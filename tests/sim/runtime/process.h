@@ -30,9 +30,6 @@ class Process final : public EventLoop {
   TimePoint GetTime() const override;
   uint64_t GenerateRandom() override { return random_.Generate(); }
   Duration GetBusyTime() const override { return busy_time_; }
-  Duration GetQueueingDelay() const override { return queueing_delay_; }
-  // It changes only what the loop reports, and delays no event.
-  void SetQueueingDelay(Duration delay) { queueing_delay_ = delay; }
   void CountEvent(std::string_view name) override;
   // The HOST of a listening address need not be the name of the process's host.
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
@@ -94,7 +91,6 @@ class Process final : public EventLoop {
   bool is_in_iteration_ = false;
   Duration max_iteration_time_ = 10us;
   Duration busy_time_{};
-  Duration queueing_delay_{};
   TimePoint busy_until_;
   std::vector<Callback<>> posted_callbacks_;
   std::vector<Callback<>> iteration_end_callbacks_;

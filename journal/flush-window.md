@@ -1,0 +1,81 @@
+# The flusher's window
+
+**Problem.** Shards gained nothing on a loop device, and the rows on a device had no limit to compare with. With fio's limit beside them, one node
+reached 81% of fio's rate on a loop device and 71% on ext4. At 60% of the target its p99 was 20 and 497 ms, where fio's synchronous writes had 0.4 and 0.8 ms.
+The *window* is the number of block writes that a shard has in flight. It had been a fixed share of 32.
+
+## Method
+
+One node on six cores of an idle 32-core EPYC, 200 volumes of 16 MiB, journals of 512 MiB (closed loop) or 1 GiB. The variants were switched in the running node,
+in turn, for steps of 1 or 1.5 s, twice each. Such steps do not meet the suite's conditions. The disk is virtio with a volatile cache and no FUA, under ext4.
+
+## Options
+
+| Window | Loop device, closed loop: thousands of writes/s | Its p99, ms | ext4, closed loop | Its p99, ms | Loop device, two cores |
+|---|--:|--:|--:|--:|--:|
+| A fixed share of 32 | 118/117 | 3.4/3.3 | 60/58 | 6.5/6.8 | 58/56 |
+| Plus one for each 3 µs of a saturated thread's iteration (commit 0790fcf5) | 104/99 | 8.3/8.6 | 65/58 | 8.9/10.3 | 78/81 |
+| Doubling with the backlog, up to the fixed share | 122/120 | 3.6/3.4 | 59/56 | 6.6/6.9 | |
+| **Doubling with the backlog, up to the second row's** | 138/141 | 2.2/2.2 | 56/59 | 5.9/5.9 | 84/89 |
+
+| Window | Loop device, 75,000 writes/s: p50, ms | p99, ms | ext4, 40,000 writes/s: p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| A fixed share of 32 | 0.46/0.39 | 1.8/1.5 | 1.6/2.1 | 5.1/7.3 |
+| Plus the iteration's | 0.60/0.40 | 10.9/6.3 | 1.9/2.6 | 28/31 |
+| A fixed share of 8 | 0.31/0.29 | 2.7/0.9 | 1.0/0.8 | 1.8/1.6 |
+| **Doubling from 1** | 0.33/0.29 | 2.4/1.4 | 1.5/1.2 | 3.3/2.9 |
+| Doubling from 2 | 0.31/0.30 | 2.8/1.3 | 1.2/1.3 | 2.3/2.4 |
+
+**A fixed window is too small for a saturated thread.** The thread refills it once in an iteration, in which it appends 30 blocks or more. The throttle then held
+the clients beside an idle device. A fast drive would show that on every core count.
+
+**The first fix was wrong by itself, and was measured only on two cores.** Submitting a write takes about 3 µs too, so a large window lengthens the iteration that justifies it. The flusher
+then wrote each round in one burst, and the journal queued behind it. What the rule lacked is whether the flusher is behind at all.
+
+The fixed share of 8 looks best on ext4, but its journal had filled to 15% in two seconds, against 8% with the doubling, so it may not have been keeping up.
+
+**On tmpfs** a window of 1 cost a tenth: 288/289 against 341/307 thousand writes/s, because the writes no longer share a system call. Nothing queues there, so
+a flusher yields only if its journal writes outlast an iteration. It also does not yield on a store with only large requests, or while a copy, a move or a deletion waits for it.
+
+The flusher's busy time feeds the balancer. A flusher that spreads its writes is always in a round, so that time is now weighted by the window.
+
+## Journal writes and cache flushes
+
+These vary the chosen window's row. The kernel already merges the flushes of all shards that are waiting at one time: a loop device counted 15,000 flushes for about 36,000 batches.
+
+| Journal writes in flight | Loop device, closed loop | ext4, closed loop | ext4 at 40,000: p50, ms |
+|---|--:|--:|--:|
+| **Four a device, and one for each shard** | 138/141 | 56/59 | 1.5/1.2 |
+| One for each shard | 143/140 | 58/67 | 1.3/1.3 |
+| Four for each shard | 130/131 | 55/55 | 1.4/1.5 |
+| Two a device; a shard waits for its turn for up to 1.5 or 3 ms | 143/140 | 64/62 | 1.3/1.1 |
+
+The last doubles the batches and gains at most a tenth, as a shared flush would. Its timer kept the threads polling, which doubled their CPU time on ext4 and may explain the gain. A drive with
+power-loss protection has no flush to share. `RWF_DSYNC` already becomes FUA where a device has it.
+
+## The cost of submissions
+
+Shares of a saturated thread's time on a loop device, from one profile on a busy Xeon. They bound what each option can gain.
+
+| Part | Share | Option |
+|---|--:|---|
+| `io_uring_enter`, with the block layer | 5.1% | |
+| Of it, pinning pages | 1.8% | Registered buffers. Not built: up to a journal of payloads would count against `RLIMIT_MEMLOCK`. Huge pages for the heap gave 93/81 against 91/58 thousand writes/s, within the noise |
+| Of it, looking up the file | 0.2% | Registered files. Not built |
+| Completions in the kernel | 0.7% | `DEFER_TASKRUN` and `SINGLE_ISSUER`. Not built: loops also move between threads |
+
+On ext4, the profile showed io_uring's workers only in syncs and in the allocation of blocks. Overwrites stay on the shard's thread.
+
+## Large writes
+
+A profile of 1 MiB writes on a loop device had 27% in `memmove`, and only a third of that was the journal's stamped copy. A frame that had begun in the shared arena moved to an allocation of twice
+its size, which read far into the next frame. That one then moved too, and a throttled replica copied it again to compact it. A stream now expects a large frame after a large one.
+`node-sequential` on two cores of the busy Xeon took 1,697/1,540/1,435 µs a MiB, against 1,878/1,673/1,640.
+
+Reusing huge pages for large batches gave 1,605/1,484/1,573, and was dropped. Stamping the payload in place would save the last copy, but a read or a replay may be sending those bytes.
+
+## The mapped writer stays
+
+[The mapping](node-write-path.md#one-tmpfs-file-several-threads) serves no deployment. Without it, though, all shards queue on one inode lock at about 400,000 blocks/s, which no device has either, and a loop
+device has one kernel thread. The mapping's 1.9 µs a block on each thread is the closest available model of a multi-queue drive, whose submission and completion cost about as much.
+So it stays, and each published figure names its medium.
