@@ -16,14 +16,14 @@ in turn, for steps of 1 or 1.5 s, twice each. Such steps do not meet the suite's
 | A fixed share of 32 | 118/117 | 3.4/3.3 | 60/58 | 6.5/6.8 | 58/56 |
 | Plus one for each 3 µs of a saturated thread's iteration (commit 0790fcf5) | 104/99 | 8.3/8.6 | 65/58 | 8.9/10.3 | 78/81 |
 | Doubling with the backlog, up to the fixed share | 122/120 | 3.6/3.4 | 59/56 | 6.6/6.9 | |
-| **Doubling with the backlog, up to the second row's** | 138/141 | 2.2/2.2 | 56/59 | 5.9/5.9 | 84/89 |
+| Doubling from 1 with the backlog, up to the second row's | 138/141 | 2.2/2.2 | 56/59 | 5.9/5.9 | 84/89 |
 
 | Window | Loop device, 75,000 writes/s: p50, ms | p99, ms | ext4, 40,000 writes/s: p50, ms | p99, ms |
 |---|--:|--:|--:|--:|
 | A fixed share of 32 | 0.46/0.39 | 1.8/1.5 | 1.6/2.1 | 5.1/7.3 |
 | Plus the iteration's | 0.60/0.40 | 10.9/6.3 | 1.9/2.6 | 28/31 |
 | A fixed share of 8 | 0.31/0.29 | 2.7/0.9 | 1.0/0.8 | 1.8/1.6 |
-| **Doubling from 1** | 0.33/0.29 | 2.4/1.4 | 1.5/1.2 | 3.3/2.9 |
+| Doubling from 1 | 0.33/0.29 | 2.4/1.4 | 1.5/1.2 | 3.3/2.9 |
 | Doubling from 2 | 0.31/0.30 | 2.8/1.3 | 1.2/1.3 | 2.3/2.4 |
 
 **A fixed window is too small for a saturated thread.** The thread refills it once in an iteration, in which it appends 30 blocks or more. The throttle then held
@@ -37,11 +37,20 @@ The fixed share of 8 looks best on ext4, but its journal had filled to 15% in tw
 **On tmpfs** a window of 1 cost a tenth: 288/289 against 341/307 thousand writes/s, because the writes no longer share a system call. Nothing queues there, so
 a flusher yields only if its journal writes outlast an iteration. It also does not yield on a store with only large requests, or while a copy, a move or a deletion waits for it.
 
-The flusher's busy time feeds the balancer. A flusher that spreads its writes is always in a round, so that time is now weighted by the window.
+## Decision
+
+**The window doubles with the backlog, but never falls below the fixed share.** That combination was not timed on an idle machine. Below a fill of an eighth it equals the fixed share of the tables.
+
+Doubling from 1 has the lower latency, and is the commit "Keep only as many flusher writes in flight as the backlog needs". It also weights the flusher's busy time by the window, for the balancer.
+It passed the store's tests and 1,631 scenario tests, but changes the simulator's timing, and two scenario tests then failed. It should return when both are explained:
+
+- `walbd_sim --seed 112 --snapshots` reports "VM 10 has missed no write, and was refused". A named VM had submitted writes after that guest was saved, so the refusal looks right.
+  `AttachmentHistory::MayBeOutdated` ignores the writes of a VM that has since been displaced or deleted, as that one had.
+- `P9VolumesOfTwoGatewaysShareOneInstant/1` has a write of 10.24 ms, against a limit of 10 ms. The cause is unknown.
 
 ## Journal writes and cache flushes
 
-These vary the chosen window's row. The kernel already merges the flushes of all shards that are waiting at one time: a loop device counted 15,000 flushes for about 36,000 batches.
+These use the window that doubles from 1. The kernel already merges the flushes of all shards that are waiting at one time: a loop device counted 15,000 flushes for about 36,000 batches.
 
 | Journal writes in flight | Loop device, closed loop | ext4, closed loop | ext4 at 40,000: p50, ms |
 |---|--:|--:|--:|
