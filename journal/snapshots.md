@@ -156,6 +156,9 @@ from other work was 80 to 150, so the latencies are mostly that of the scheduler
 | p99 meanwhile, over the control's | 2 | 1.27, 2.79 |
 | Incremental export of 100,000 blocks from 2 GiB, and from 100 GiB, s | Equal | 2.16 and 2.20 |
 
+A profile of one node during the first overwrites shows no single cause: 14% of its time is in page faults, mostly for new pages of tmpfs, 8% in
+`SnapshotPreserver`, and 8% in `pread`, which includes the clients' reads. Nothing was changed for it.
+
 The cost for a volume without snapshots, whose target is 3% of the instructions, was not measured: the machine has no instruction counter.
 
 ## What remains

@@ -13,6 +13,7 @@
 #include "cli/volume/snapshot_copier.h"
 #include "cli/volume/snapshot_export.h"
 #include "cli/volume/volume_session.h"
+#include "config/files.h"
 #include "controller/placement.h"
 #include "controller/settings_update.h"
 #include "controller/volume_rollback.h"
