@@ -58,8 +58,10 @@ class RegeneratingDevice final : public Device {
     }
     if (IsHomePage(offset)) {
       ++header_.home_page_write_count;
-      if (Status stored = SetValue(offset, 0); !stored)
-        return completions_.Push(std::move(done), std::move(stored));
+      // A kill before the completion must leave the regenerated page, and not the file's hole.
+      done = [this, offset, done = std::move(done)](const Status& status) mutable {
+        done(status ? SetValue(offset, 0) : status);
+      };
     }
     file_->Write(offset, std::move(data), durability, std::move(done));
   }
