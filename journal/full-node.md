@@ -14,6 +14,7 @@ The runs below shared a 32-vCPU Xeon VM with builds, on ten cores at top priorit
 
 Hashing 5 billion blocks for a prefill would take an hour. Unwritten blocks therefore repeat every 127 blocks, so that all unwritten home pages have one body, which
 the device seals on demand. `walbd_fill_store` writes real extent maps and delta pages. The device is linked only into `walbd_full_node`, because it destroys real data.
+Its first version recorded a home page as written before the write. One run failed a checksum after a kill, which that explains; the later runs did not.
 
 ## What broke
 
@@ -35,6 +36,8 @@ At a steady 150,000 writes/s the node moved 1 to 7 replicas every 13 s, each was
 thread for seconds, and half a second of that started a move. A move takes three more compactions, and the returning replica brings a backlog, which started the next move.
 
 Refusing to move large replicas would leave an upgraded store on one thread. Instead a shard must now be busy for a further second for each 100 GiB that it holds.
+A run of 50 s at that rate then had no move and a longest stall of 71 ms. Its p99.5 was still 3.3 s, probably because the busiest volume cannot send 11,000 requests/s at depth 8 with a median of 0.6 ms.
+That run had four client cores on the busy VM, and no control.
 
 ### What remains
 
