@@ -82,8 +82,8 @@ replica write is missed.
 One volume did not get faster. Against one node alone, at depth 256 on a busy machine, it gave 209/193/128/196 thousand writes/s on one core.
 Commit f941ddae gave 118/112 when its pool stayed on one thread, and 215/254 on three.
 
-**The full cluster's rate at a p99 of 1 ms fell.** Against release 0.3, [28540e1e](../docs/performance.md#the-fleet-load) has 1.9 times the rate in `node-p99`, 0.56 times in `hosts-p99`, and no
-gain on a loop device. The suspected cause of the second is that 24 shard threads each sleep about once a write, where the earlier stores polled.
+**The full cluster's rate at a p99 of 1 ms fell.** Against release 0.3, 28540e1e had 1.9 times the rate in `node-p99` (193,600 against 103,000), 0.56 times in `hosts-p99` (37,100 against 66,400), and no
+gain on a loop device (132,000 against 138,600, at 52 µs a write against 41). The suspected cause of the second is that 24 shard threads each sleep about once a write, where the earlier stores polled.
 
 ### Faults with the default shards
 
