@@ -225,6 +225,7 @@ Task<Status> CloneOperator::Flatten(CheckedVolume& volume, std::optional<Duratio
                             FlattenVolume(cluster_.GetAdminAccess(), volume.name), lifetime);
   if (!layout) co_return std::unexpected(layout.error());
   cluster_.GetSimulation().CountEvent("client.clone_flattened");
+  volume.inherited_contents.clear();  // A restore of etcd may show the ancestors again.
   std::erase_if(dependences_,
                 [&volume](const Dependence& entry) { return entry.clone == &volume; });
   co_return Status();

@@ -74,6 +74,19 @@ TEST_P(FlattenTest, P9CommandThatResumesAfterAClientDoesNotRepeatItsCopies) {
   EXPECT_TRUE(status) << status.error().message;
 }
 
+TEST_P(FlattenTest, P9RestoredRecordWithAncestorsExposesNoDiscardedBlock) {
+  const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  ASSERT_TRUE(Flatten());
+  Client& client = scenario.AttachVolume(clone);
+  scenario.Submit(client, RequestKind::kWriteZeroes, CellRange::FromBlocks(0, 10));
+  scenario.Detach(client);
+  for (ControllerHost& controller : scenario.GetControllers()) controller.Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  ASSERT_TRUE(scenario.GetLayout(clone).settings.clone.HasParent());
+  EXPECT_TRUE(scenario.GetInheritedContents(clone).empty());
+  EXPECT_EQ(scenario.ReadBlock(scenario.AttachVolume(clone), 1), kZeroContent);
+}
+
 TEST_P(FlattenTest, P7KeepsASavedGuestCurrent) {
   VirtualMachine source(scenario, scenario.GetGateway(kFirstGateway), clone);
   scenario.WaitUntil("the VM attaches", [&] { return source.IsAttached(); });
