@@ -224,7 +224,9 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
     editor.AddBoundary();
     editor.MarkIncomplete(MakeBoundaryKey(replica.reset_seq));
   }
-  if (state.preserved_seq < last_seq) {
+  // Every entry before a reset has been flushed. Until the flusher reaches the reset, `passed_seq`
+  // can still count spilled entries that were truncated.
+  if (state.preserved_seq >= replica.reset_seq && state.preserved_seq < last_seq) {
     EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
     co_await preserver.PreserveThrough(last_seq);
   }

@@ -33,7 +33,8 @@ def run_row(executable, directory):
                                                                "all_processes_counted")
         for condition in ("reads_verified", *load_conditions):
             assert result["conditions"][condition], condition
-        assert "node-" in name or result["conditions"]["replicas_identical"]
+        is_one_node = name.startswith(("node-", "full-node-"))
+        assert is_one_node or result["conditions"]["replicas_identical"]
         assert not list(directory.glob("walbd-bench-*"))
         return result, process.stdout.splitlines()[-1]
 

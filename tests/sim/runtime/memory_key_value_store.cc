@@ -66,7 +66,6 @@ Task<> MemoryKeyValueServer::RunAfter(Duration delay, Callback<> action) {
   action();
 }
 
-// It keeps no old values, so it reports a revision as compacted once the range has changed.
 Result<RangePage> MemoryKeyValueServer::ReadRange(const RangeRequest& request) const {
   const Revision revision = request.revision != 0 ? request.revision : revision_;
   if (revision < compacted_revision_ || revision > revision_) {

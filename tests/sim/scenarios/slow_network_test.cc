@@ -96,6 +96,20 @@ class SharedLinkTest : public BulkWriteTest {
       scenario_.GetNetwork().SetIngressBandwidth(node.GetName(), kLinkBytesPerSecond);
     }
   }
+
+  void CheckRejoinAfterPause(Duration timeout) {
+    StartWrites();
+    scenario_.RunFor(200ms);
+    scenario_.GetNode(kC).Pause();
+    scenario_.WaitUntil("the replicas of C leave the window", [&] {
+      return scenario_.GetEventCount("writer.member_left_window") == kLoadedVolumeCount;
+    });
+    scenario_.GetNode(kC).Resume();
+    EXPECT_GT(MeasureRate(timeout), kLinkBytesPerSecond * 8 / 10);
+    EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
+    EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
+    EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
+  }
 };
 
 TEST_F(SharedLinkTest, R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate) {
@@ -104,19 +118,14 @@ TEST_F(SharedLinkTest, R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate) {
   EXPECT_GT(MeasureRate(6s), kLinkBytesPerSecond * 9 / 10);
 }
 
+TEST_F(SharedLinkTest, ReplicaRejoinsAfterAPause) {
+  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond * 3 / 2);
+  CheckRejoinAfterPause(8s);
+}
+
 TEST_F(SharedLinkTest, EqualReplicaRejoinsAfterAPause) {
-  StartWrites();
-  scenario_.RunFor(200ms);
-  scenario_.GetNode(kC).Pause();
-  scenario_.WaitUntil("the replicas of C leave the window", [&] {
-    return scenario_.GetEventCount("writer.member_left_window") == kLoadedVolumeCount;
-  });
-  scenario_.GetNode(kC).Resume();
-  EXPECT_GT(MeasureRate(15s), kLinkBytesPerSecond * 8 / 10);
-  EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
-  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
+  CheckRejoinAfterPause(15s);
   EXPECT_GT(scenario_.GetEventCount("replica.starved"), 0);
-  EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
 TEST(SlowLinkTest, FrameThatOutlastsTheSilenceTimeoutArrives) {

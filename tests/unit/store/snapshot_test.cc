@@ -61,6 +61,33 @@ Tags MakeTagRun(Tag first_tag, size_t count) {
   return tags;
 }
 
+TEST(SnapshotTest, LogIsResetWhileItsTruncatedEntriesAreStillSpilled) {
+  SnapshotHarness harness(16);
+  ReplicaLog& log = harness.GetLog();
+  ReplicaLog& neighbor = harness.CreateReplica(2, kMaxEntryBlocks);
+  const auto write_to_neighbor = [&](uint64_t size_bytes) {
+    for (uint64_t count = 0; count < size_bytes / (16 * kBlockSize); ++count)
+      neighbor.Commit(harness.Append(neighbor, MakeWrite({0, 16}, 5000)));
+  };
+  harness.Write({0, 16}, 1000);
+  harness.Mark(1);
+  harness.Settle();
+  const LogPosition last = log.GetLastPosition();
+  harness.Append(log, MakeWrite({0, 1}, 2000));
+  write_to_neighbor(2 * kMinJournalSize);
+  ASSERT_GT(harness.store->GetStatistics().spilled_bytes, 0);
+  // The flusher runs rounds before it reaches the next two records.
+  harness.SetDelay(sim::DiskOperation::kWrite, harness.GetBlockRegion(), 50ms);
+  write_to_neighbor(kMinJournalSize);
+  log.Truncate(last.seq);
+  harness.Flush(log);
+  log.ResetLog(last.seq + 100, {{last.epoch + 1, last.seq + 1, 7, 1}}, {});
+  write_to_neighbor(2 * kMinJournalSize);
+  harness.Settle();
+  EXPECT_EQ(harness.Read(log, {0, 16}), MakeTagRun(1000, 16));
+  EXPECT_FALSE(harness.GetSet().ListSnapshots().IsReadable(1));
+}
+
 // The steps are a copy, an adoption, a marker within a round, a deletion and its merge.
 TEST(SnapshotTest, P9PowerCutAtEveryOperationKeepsEachSnapshot) {
   constexpr BlockRange kAllBlocks{0, 2 * kExtentBlocks};
