@@ -103,12 +103,15 @@ Result<json> ParseParameters(const json& operation, ParameterTexts texts,
     const std::string name = parameter.at("name");
     const auto entry = texts.extract(name);
     if (entry.empty()) continue;
-    const Result<std::string> text = DecodePercentEscapes(entry.mapped());
-    if (!text) return std::unexpected(text.error());
+    const auto [text, has_malformed_escape] = DecodePercentEscapes(entry.mapped());
+    if (has_malformed_escape) {
+      return MakeError(ErrorCode::kInvalidArgument, "'{}' has a malformed percent escape",
+                       entry.mapped());
+    }
     const json& schema = ResolveReference(parameter.at("schema"));
     parameters[name] = schema.at("type") == "string"
-                           ? json(*text)
-                           : json::parse(*text, nullptr, /*allow_exceptions=*/false);
+                           ? json(text)
+                           : json::parse(text, nullptr, /*allow_exceptions=*/false);
     const Status valid = ValidateValue(parameters[name], schema, name);
     if (!valid) return std::unexpected(valid.error());
   }

@@ -5,20 +5,19 @@
 
 namespace walbd {
 
-Result<std::string> DecodePercentEscapes(std::string_view text) {
-  std::string decoded;
+DecodedComponent DecodePercentEscapes(std::string_view text) {
+  DecodedComponent decoded;
   for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '%') {
-      decoded += text[index];
-      continue;
-    }
     const std::string_view digits = text.substr(index + 1, 2);
     uint8_t value = 0;
-    if (std::from_chars(digits.begin(), digits.end(), value, 16).ptr - digits.begin() != 2) {
-      return MakeError(ErrorCode::kInvalidArgument, "'{}' has a malformed percent escape", text);
+    if (text[index] == '%' &&
+        std::from_chars(digits.begin(), digits.end(), value, 16).ptr - digits.begin() == 2) {
+      decoded.text += static_cast<char>(value);
+      index += 2;
+    } else {
+      decoded.text += text[index];
+      decoded.has_malformed_escape |= text[index] == '%';
     }
-    decoded += static_cast<char>(value);
-    index += 2;
   }
   return decoded;
 }

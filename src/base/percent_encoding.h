@@ -3,11 +3,14 @@
 #include <string>
 #include <string_view>
 
-#include "base/result.h"
-
 namespace walbd {
 
-// Decodes the %XX escapes of a URI component. Fails with kInvalidArgument for any other '%'.
-Result<std::string> DecodePercentEscapes(std::string_view text);
+struct DecodedComponent {
+  std::string text;
+  bool has_malformed_escape = false;  // `text` has each such '%' unchanged.
+};
+
+// Decodes the %XX escapes of a URI component.
+DecodedComponent DecodePercentEscapes(std::string_view text);
 
 }  // namespace walbd

@@ -20,11 +20,6 @@ std::pair<std::string, std::string> SplitOnce(std::string_view text, char separa
   return absl::StrSplit(std::string(text), absl::MaxSplits(separator, 1));
 }
 
-// A component with a stray '%' is taken literally.
-std::string DecodeComponent(const std::string& text) {
-  return DecodePercentEscapes(text).value_or(text);
-}
-
 std::string AddDefaultPort(const std::string& authority) {
   const bool has_port = authority.contains(':') && !authority.ends_with(']');
   return has_port ? authority : authority + ":10809";
@@ -45,11 +40,11 @@ Result<NbdUri> ParseNbdUri(std::string_view uri) {
                      "URI '{}' is neither nbd://HOST[:PORT]/NAME nor nbd+unix:///NAME?socket=PATH",
                      uri);
   }
-  const Result<Address> address =
-      ParseAddress(is_unix ? "unix:" + DecodeComponent(query.substr(kSocketParameter.size()))
-                           : AddDefaultPort(authority));
+  const Result<Address> address = ParseAddress(
+      is_unix ? "unix:" + DecodePercentEscapes(query.substr(kSocketParameter.size())).text
+              : AddDefaultPort(authority));
   if (!address) return std::unexpected(address.error());
-  return NbdUri{.export_name = DecodeComponent(export_name), .server = *address};
+  return NbdUri{.export_name = DecodePercentEscapes(export_name).text, .server = *address};
 }
 
 Result<NbdExport> ResolveNbdUri(std::string_view uri) {

@@ -235,7 +235,8 @@ bool Replica::IsMovable() const {
   return follower_ && follower_->IsCurrent() && follower_->ArePeersCurrent() &&
          core_.CanServeData() && !core_.is_resetting && !core_.metadata.resync &&
          repairer_.CountDamagedBlocks() == 0 && core_.metadata.has_audited_holes &&
-         snapshot_keeper_.CountDamagedSnapshots() == 0 && unconfirmed_grace_ <= Duration::zero() &&
+         snapshot_keeper_.CountDamagedSnapshots() == 0 &&
+         !core_.log.GetSnapshots().HasUnreadableIndex() && unconfirmed_grace_ <= Duration::zero() &&
          durable_generation_ == core_.metadata.layout.generation;
 }
 

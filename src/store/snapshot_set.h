@@ -32,6 +32,8 @@ class SnapshotSet {
   virtual uint64_t GetFlushedSeq() const = 0;
   virtual bool HasUnflushedMarker() const = 0;     // A committed one.
   virtual uint64_t GetLastGeneration() const = 0;  // The highest of a committed marker.
+  // The last read of an index has failed, and the timeout until it counts as lost is running.
+  virtual bool HasUnreadableIndex() const = 0;
   virtual SnapshotList ListSnapshots() const = 0;
   // Also lists the snapshots whose markers are committed and not yet flushed.
   virtual SnapshotList ListCommittedSnapshots() const = 0;

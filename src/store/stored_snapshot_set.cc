@@ -93,6 +93,13 @@ bool StoredSnapshotSet::HasUnflushedMarker() const {
          replica_.snapshots->FindMarkerAfter(replica_.flushed_seq) <= replica_.commit_seq;
 }
 
+bool StoredSnapshotSet::HasUnreadableIndex() const {
+  return replica_.snapshots &&
+         std::ranges::any_of(replica_.snapshots->deltas, [](const auto& entry) {
+           return entry.second->first_error_time.has_value();
+         });
+}
+
 SnapshotList StoredSnapshotSet::ListSnapshots() const {
   return replica_.snapshots ? replica_.snapshots->ListSnapshots(replica_.flushed_seq)
                             : SnapshotList();

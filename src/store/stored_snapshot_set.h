@@ -24,6 +24,7 @@ class StoredSnapshotSet final : public SnapshotSet {
   bool HasUnflushedMarker() const override;
   uint64_t GetLastGeneration() const override;
   SnapshotList ListCommittedSnapshots() const override;
+  bool HasUnreadableIndex() const override;
   SnapshotList ListSnapshots() const override;
   Status CheckReservation() const override;
   Task<Result<BlockData>> ReadBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges) override;

@@ -147,6 +147,10 @@ TEST_P(LayoutForkTest, ResizeFailsIfALaterLayoutOfTheReplicasUndoesIt) {
   controller.Start();
   scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
   scenario.GetAdmin().SetMetadataFaults({});
+  // The command can end before the killed controller's lease, and so before any controller leads.
+  scenario.WaitUntil("etcd has the replicas' layout", [&] {
+    return scenario.GetLayout(scenario.GetVolume()).generation == live.generation;
+  });
   CheckHealthBecomesOk(scenario);
   ASSERT_EQ(scenario.GetLayout(scenario.GetVolume()).size_bytes, backup.size_bytes);
   EXPECT_FALSE(resized);
