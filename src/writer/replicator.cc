@@ -338,8 +338,8 @@ void Replicator::AppendCopies(std::vector<LogEntry> entries, Callback<Status> do
   if (attacher_.GetPhase() != Phase::kActive)
     return done(MakeError(ErrorCode::kUnavailable, "the session has no epoch"));
   for (LogEntry& entry : entries) {
-    window_.NumberInternalEntry(std::move(entry),
-                                &entry == &entries.back() ? std::exchange(done, nullptr) : nullptr,
+    const bool is_last = &entry == &entries.back();
+    window_.NumberInternalEntry(std::move(entry), is_last ? std::exchange(done, nullptr) : nullptr,
                                 attacher_.GetEpoch().epoch, loop_.GetTime());
   }
   send_timer_.Defer();

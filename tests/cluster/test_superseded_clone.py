@@ -33,6 +33,8 @@ def test_superseded_clone_exits(cluster, create_volume, stops_original):
     cluster.resume("node0")
     with connect(volume.get_uri()) as handle:
         handle.pwrite(b"b" * MIB, 0)
+        # The disk with more writes prevails, and the quorum need not have included the original.
+        volume.wait_until_healthy()
     cluster.wait_until(lambda: "is now held by" in cluster.read_log("node3"),
                        "the clone has stopped serving")
     if stops_original:

@@ -259,6 +259,18 @@ Status RunDiscardKept(ClusterClient& client, const VolumeArguments& arguments) {
   return {};
 }
 
+void AddUriOptions(CLI::App& uri, VolumeArguments& arguments) {
+  uri.add_option("--gateway", arguments.gateway_name,
+                 "Gateway name (default: the configuration's own, or a running one)");
+  AddAccessFlags(uri, arguments.access);
+  AddAttachmentOption(uri, arguments.attachment_name);
+  AddNameOption(uri, "--snapshot", arguments.snapshot_name, "snapshot",
+                "Read this snapshot. The volume may be attached")
+      ->type_name("NAME")
+      ->excludes("--live", "--attachment");
+  uri.add_flag("--tcp", arguments.requires_tcp, "Use a TCP address, not a Unix socket");
+}
+
 }  // namespace
 
 void AddVolumeCommands(CommandLine& command_line) {
@@ -355,15 +367,7 @@ void AddVolumeCommands(CommandLine& command_line) {
                    "State that the volume's client is stopped, or that its host is powered off");
   recover.add_option("--from", arguments->recovery_source,
                      "The replica to keep, by its id or its node (default: the highest log)");
-  uri.add_option("--gateway", arguments->gateway_name,
-                 "Gateway name (default: the configuration's own, or a running one)");
-  AddAccessFlags(uri, arguments->access);
-  AddAttachmentOption(uri, arguments->attachment_name);
-  AddNameOption(uri, "--snapshot", arguments->snapshot_name, "snapshot",
-                "Read this snapshot. The volume may be attached")
-      ->type_name("NAME")
-      ->excludes("--live", "--attachment");
-  uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
+  AddUriOptions(uri, *arguments);
 }
 
 }  // namespace walbd

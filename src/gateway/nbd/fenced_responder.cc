@@ -15,7 +15,7 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 FencedResponder::FencedResponder(Stream& stream, Features features, bool fails_requests,
                                  Callback<Disconnection> on_finished)
     : stream_(stream),
-      features_(features),
+      features_(std::move(features)),
       fails_requests_(fails_requests),
       on_finished_(std::move(on_finished)) {
   stream_.SetHandler(this);
