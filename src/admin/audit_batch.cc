@@ -27,14 +27,21 @@ std::string DescribeLocalUser() {
                      sudo_user != nullptr ? fmt::format(", sudo from {}", sudo_user) : "");
 }
 
+std::string FormatAuthor(std::string_view actor, std::string_view origin) {
+  return fmt::format("{:%FT%TZ} {} ({})", fmt::gmtime(std::time(nullptr)), actor, origin);
+}
+
+std::string FormatLine(std::string_view author, std::string_view action, std::string_view outcome) {
+  return absl::Utf8SafeCEscape(fmt::format("{}: {}{}", author, action, outcome));
+}
+
 std::string DescribeAuthor(const PeerIdentity* requester) {
   const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
   if (!credentials) return "a process without a certificate";
   const PeerIdentity& own = credentials->GetIdentity();
   const PeerIdentity& identity = requester != nullptr ? *requester : own;
-  return fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
-                     GetRoleName(identity.role), identity.name,
-                     requester != nullptr ? "API of " + own.name : DescribeLocalUser());
+  return FormatAuthor(fmt::format("{} {}", GetRoleName(identity.role), identity.name),
+                      requester != nullptr ? "API of " + own.name : DescribeLocalUser());
 }
 
 // An operation of several steps may have taken some of them before any error.
@@ -58,7 +65,7 @@ Task<> AuditBatch::RecordStart() {
   std::vector<std::string> lines;
   lines.reserve(actions_.size());
   for (const std::string& action : actions_) {
-    lines.push_back(FormatLine(action, " (not confirmed: started)"));
+    lines.push_back(FormatLine(author_, action, " (not confirmed: started)"));
   }
   co_await WriteAuditLines(store_, batch_id_, std::move(lines));
 }
@@ -67,7 +74,7 @@ Task<> AuditBatch::RecordResults(std::vector<Status> results) {
   std::vector<std::string> lines;
   lines.reserve(actions_.size());
   for (size_t index = 0; index < actions_.size(); ++index) {
-    lines.push_back(FormatLine(actions_[index], DescribeOutcome(results.at(index))));
+    lines.push_back(FormatLine(author_, actions_[index], DescribeOutcome(results.at(index))));
   }
   const Status recorded = co_await WriteAuditLines(store_, batch_id_, lines);
   // A certificate that may not write the log may not perform the actions either.
@@ -77,8 +84,8 @@ Task<> AuditBatch::RecordResults(std::vector<Status> results) {
   }
 }
 
-std::string AuditBatch::FormatLine(const std::string& action, std::string_view outcome) const {
-  return absl::Utf8SafeCEscape(fmt::format("{}: {}{}", author_, action, outcome));
+std::string FormatLocalAuditLine(std::string_view actor, std::string_view action) {
+  return FormatLine(FormatAuthor(actor, DescribeLocalUser()), action, "");
 }
 
 }  // namespace walbd

@@ -34,13 +34,15 @@ class AuditBatch {
   }
 
  private:
-  std::string FormatLine(const std::string& action, std::string_view outcome) const;
-
   KeyValueStore& store_;
   const uint64_t batch_id_;
   const std::vector<std::string> actions_;
   const std::string author_;
 };
+
+// Returns the line of an `action` that the local user has done now as `actor`, without a
+// certificate.
+std::string FormatLocalAuditLine(std::string_view actor, std::string_view action);
 
 // Runs `change`, which has not started, and records `action` before and after it.
 template <typename T>

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "cli/cluster/deferred_audit.h"
 #include "cli/cluster/enrollment.h"
 #include "hypervisor/attach_arguments.h"
 #include "io/address.h"
@@ -88,7 +89,13 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
   if (identity.role != Role::kAdmin) return client;
   const Status enrolled = (*client)->loop_->RunTask(EnrollFromFile(*(*client)->metadata_, config));
   if (!enrolled) spdlog::warn("cannot enroll the issued gateways: {}", enrolled.error().message);
+  (*client)->PublishAuditLines();
   return client;
+}
+
+void ClusterClient::PublishAuditLines() {
+  const Status published = loop_->RunTask(PublishDeferredAuditLines(*metadata_, GetDirectory()));
+  if (!published) spdlog::warn("audit lines stay deferred: {}", published.error().message);
 }
 
 Task<Status> ClusterClient::JoinCluster() {

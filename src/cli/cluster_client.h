@@ -29,7 +29,7 @@ class ClusterClient {
   static Result<std::unique_ptr<ClusterClient>> Create(const Config& config);
   // Like Create, and checks that etcd answers and holds the configured cluster. The process
   // then refuses revoked certificates. An administrator also enrolls the gateways that were issued
-  // while etcd was unreachable.
+  // while etcd was unreachable, and calls PublishAuditLines.
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
 
   UringLoop& GetLoop() const { return *loop_; }
@@ -46,6 +46,8 @@ class ClusterClient {
   Result<T> RunAudited(std::string action, Task<Result<T>> change) {
     return loop_->RunTask(walbd::RunAudited(GetAccess(), std::move(action), std::move(change)));
   }
+  // See cli/cluster/deferred_audit.h. A failure is logged.
+  void PublishAuditLines();
   // Runs a function that takes a ClusterAccess, such as a query of controller/admin.h.
   template <typename Operation, typename... Arguments>
   auto Run(Operation operation, Arguments&&... arguments) {

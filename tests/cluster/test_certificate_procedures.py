@@ -105,3 +105,23 @@ def test_refused_certificate_is_loaded_after_a_chmod(cluster):
     wait_for_log("the previous certificate stays in use")
     key_path.chmod(0o600)
     wait_for_log("loaded the certificate")
+
+
+def test_certificates_that_are_signed_without_etcd_are_audited_once(cluster):
+    def run_in_directory(*arguments, check=True):
+        return cluster.run("cluster", *arguments, "--dir", cluster.directory, check=check)
+
+    cluster.stop("etcd0")
+    run_in_directory("issue", "admin", "alice", "bob")
+    assert_fails(run_in_directory("issue", "admin", "alice", check=False), "already exists")
+    run_in_directory("renew", "bob")
+    cluster.start("etcd0")
+    cluster.wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0,
+                       "etcd answers")
+    run_in_directory("reissue", "gateway0", "--all-volumes")
+    lines = run_as(cluster, "alice", "cluster", "audit").stdout.splitlines()
+    assert [line.split("): ")[1] for line in lines] == [
+        "issue admin certificates for alice, bob", "renew certificates for bob",
+        "reissue gateway certificates for gateway0"]
+    assert all("Z holder of the CA key (" in line for line in lines)
+    assert cluster.run("cluster", "audit").stdout.splitlines() == lines

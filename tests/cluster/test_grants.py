@@ -310,7 +310,11 @@ def test_audit_log_says_who_did_what(cluster, create_volume):
         assert run_as(cluster, "alice", *arguments).returncode == 0, arguments
     assert run_as(cluster, "alice", "volume", "delete", "volume0", "--yes").returncode == 1
 
-    first_line, *lines = cluster.run("cluster", "audit").stdout.splitlines()
+    lines = cluster.run("cluster", "audit").stdout.splitlines()
+    assert [line.split("): ")[1] for line in lines[:3]] == [
+        "issue gateway certificates for gateway0", "issue gateway certificates for gateway1",
+        "issue admin certificates for alice"]
+    first_line, *lines = lines[3:]
     assert first_line.endswith(f"): create volume volume0 of {SIZE} bytes")
     assert len(lines) == len(commands), lines
     for line, (_, action) in zip(lines, commands):

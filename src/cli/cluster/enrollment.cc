@@ -89,6 +89,7 @@ Status PublishCertificates(ClusterClient& client, const CertificateList& list) {
   const fs::path directory = client.GetDirectory();
   const Status saved =
       IsClusterDirectory(directory) ? UpdateCertificateFiles(directory, list) : Status();
+  client.PublishAuditLines();
   const Status applied = client.GetLoop().RunTask(client.ApplyAccessPolicy(list));
   return applied ? saved : applied;
 }

@@ -1,10 +1,12 @@
 #include "cli/cluster/issuing.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <set>
 #include <utility>
 
+#include "cli/cluster/deferred_audit.h"
 #include "cli/cluster/enrollment.h"
 #include "cli/output.h"
 #include "config/certificate_files.h"
@@ -388,13 +390,19 @@ Status IssueHolders(const ClusterDirectoryOptions& options, const Result<Config>
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);
+  std::vector<std::string> issued_names;
+  Status status;
   for (const CertificateHolder& holder : holders) {
     const fs::path directory = options.directory / holder.subject.name;
-    Status status = WriteHolder(*issuer, options, holder, cluster_section);
+    status = WriteHolder(*issuer, options, holder, cluster_section);
+    if (status) issued_names.push_back(holder.subject.name);
     if (status && issue.role != Role::kEtcd) status = RecordReplacement(directory, *list);
-    if (!status) return status;
+    if (!status) break;
     if (on_written) on_written(directory);
   }
+  DeferAuditLine(options.directory, fmt::format("issue {} certificates", GetRoleName(issue.role)),
+                 issued_names);
+  if (!status) return status;
   if (client) return PublishCertificates(*client, *list);
   Status updated = UpdateCertificateFiles(options.directory, *list);
   if (!updated || !reuses_name || issue.is_offline) return updated;
@@ -419,9 +427,14 @@ Status RenewCertificates(const ClusterDirectoryOptions& options,
   }
   if (names.empty()) directories = ListCertificateDirectories(options.directory);
   Json paths = Json::array();
+  std::vector<std::string> renewed_names;
+  const absl::Cleanup audit = [&] {
+    DeferAuditLine(options.directory, "renew certificates", renewed_names);
+  };
   for (const fs::path& directory : directories) {
     const Result<std::vector<fs::path>> renewed = issuer->Renew(directory, options.GetValidity());
     if (!renewed) return std::unexpected(renewed.error());
+    renewed_names.push_back(directory == options.directory ? "admin" : directory.filename());
     for (const fs::path& path : *renewed) {
       fmt::print("{}\n", path.string());
       paths.push_back(path.string());

@@ -1,5 +1,6 @@
 #include "cli/cluster/reissuing.h"
 
+#include "cli/cluster/deferred_audit.h"
 #include "cli/cluster/enrollment.h"
 #include "cli/output.h"
 #include "config/certificate_files.h"
@@ -98,6 +99,7 @@ Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Conf
   Json directories = Json::array();
   for (const auto& [directory, subject, validity] : plans) {
     Status status = issuer->Reissue(subject, validity, directory);
+    if (status) DeferAuditLine(options.directory, "reissue gateway certificates", {subject.name});
     if (status) status = RecordReplacement(directory, *list);
     if (!status) return status;
     fmt::print(
