@@ -27,4 +27,7 @@ CI cannot build these, so `tests/cluster/test_csi.py` has its own client. The no
 In the last run the API server accepted `csi/kubernetes`, and the sidecars had only its `ClusterRole`. The driver and the sidecars ran as plain processes, and the sidecars were built from
 upstream's latest source, not the tags that the manifests name. One `NodeStageVolume` exceeded the kubelet's 2 minutes. Its repetitions got `ABORTED` until it had finished, and the pod then started.
 
-Not run: the container image, the manifests' pods, the resizer and the snapshotter, two kubelets, and KubeVirt. The node test of `test_csi.py` also passed once with XFS. Our own tests cover expansion, snapshots, fencing and two attachments through CSI's calls.
+`csi/Containerfile` was built with Buildah 1.28, on a minimal Debian 12 from `debootstrap` in place of the published base image. The four controller tests of `test_csi.py` passed against
+the driver in that image, with the arguments of the manifest. The image has every program that the node service calls.
+
+Not run: the node service in the image, the manifests' pods, the resizer and the snapshotter, two kubelets, and KubeVirt. The node test of `test_csi.py` also passed once with XFS. Our own tests cover expansion, snapshots, fencing and two attachments through CSI's calls.
