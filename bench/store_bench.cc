@@ -1,5 +1,5 @@
 // Drives one store with no network, and reports its cost per write, its longest loop iteration, its
-// memory and its restart time (docs/store-benchmark.md).
+// memory and its restart time (journal/measurements/store-benchmark.md).
 
 #include <fmt/core.h>
 #include <sys/resource.h>

@@ -83,6 +83,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [What `status` cannot see in one sample](status-accuracy.md)
 - [Metrics and the live view](observability.md)
 - [Tracking the processes of a local cluster](local-cluster-processes.md)
+- [Deploying from one inventory](inventory.md)
 
 ## Formats and upgrades
 
@@ -114,6 +115,13 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Scaling with real data and load](scaling-with-data.md)
 - [The load generator](load-generator.md)
+
+## Earlier measurements
+
+- [Development builds, release 0.1 and Ceph](measurements/development-builds.md)
+- [A fleet on one machine](measurements/fleet.md)
+- [Release 0.1 on 3 to 600 machines](measurements/scale-out.md)
+- [One store without a network, and one full node](measurements/store-benchmark.md)
 
 ## Testing
 

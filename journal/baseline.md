@@ -6,7 +6,7 @@ against it. At that commit the executable is not a default target:
 
 It ran alternately with each later commit below, three runs each, under the later commit's suite and load
 generator. The machine is an idle VM with 32 AMD EPYC vCPUs and ext4 on a virtio disk, as described in
-[docs/performance.md](../docs/performance.md). Every run met the suite's conditions. The equivalent
+[docs/performance.md](measurements/development-builds.md). Every run met the suite's conditions. The equivalent
 commands are:
 
 ```sh
@@ -72,7 +72,7 @@ touched it first.
 
 ## The commits of release 0.1's figures
 
-In the table of targets in [docs/performance.md](../docs/performance.md), most runs are of commit 14dd0e2, and the
+In the table of targets in [docs/performance.md](measurements/development-builds.md), most runs are of commit 14dd0e2, and the
 others of e1dd018. The other traffic shapes, and the single runs beside Ceph, are of e1dd018.
 
 The runs of the release are of commit b329a3d, which lacks one line of the released d2a56ff, in resync. Both

@@ -83,7 +83,7 @@ The command attaches before it sets the field, so a VM that wins the race keeps 
 
 ## Many clones of one parent
 
-[The figures](../docs/performance.md#clones) come from a machine with a load average of 60 to 150 from other work, on 10 cores at top priority, with one run each.
+[The figures](measurements/development-builds.md#clones) come from a machine with a load average of 60 to 150 from other work, on 10 cores at top priority, with one run each.
 
 The first run of `clone-readers` gave the quiet volume a p99 of 3,624 ms, against 5.4 ms alone, and the clones got 17,175 of their 20,000 reads/s. Two causes were suspected, and were
 changed together, so their shares are unknown:

@@ -85,4 +85,4 @@ A returning rack's stall is TLS: 20 nodes took 2.7 CPU-seconds of handshakes wit
 of 20 ms, so that I/O threads preempt them, gained nothing: 54, 62 and 87 ms against 37, 56 and 64 ms with 60 nodes on ten cores.
 
 A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
-[scale.md](../docs/scale.md) has the current figures.
+[scale.md](measurements/fleet.md) has the current figures.

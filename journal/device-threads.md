@@ -81,7 +81,7 @@ portions of tmpfs writes. Commit bc0a659 has these as environment switches, with
   in all. Shards of one file would share that lock. A mapping would avoid it, and would help [only tmpfs](copy-limit.md).
 - **Deep reads:** the store's thread, which still reads and verifies each block, at 4 µs.
 
-Two regressions are left ([the figures](../docs/performance.md#other-rows)). The pool splits whenever rounds are long, which deep queues always
+Two regressions are left ([the figures](measurements/development-builds.md#other-rows)). The pool splits whenever rounds are long, which deep queues always
 make them, so such loads take several times the cores for little gain. And the device loop serves journal writes first, so the flusher apparently falls behind until
 the throttle acts. Peak memory then reached 2.3 GiB with a 2 GiB journal. Why it exceeds the unflushed data is not known. The allocator's arenas, one for each
 thread that has run a network loop, are the first suspect.

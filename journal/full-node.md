@@ -1,7 +1,7 @@
 # One node with 200 full volumes
 
 **Problem.** Every rate came from volumes of a few MiB, whose checksums fit the processor's cache. The intended node has 200 replicas of 100 GiB:
-5.2 million extents, and 20 GiB of checksum pages. [The store benchmark](../docs/store-benchmark.md#one-full-node) has the current figures.
+5.2 million extents, and 20 GiB of checksum pages. [The store benchmark](measurements/store-benchmark.md#one-full-node) has the current figures.
 The runs below shared a 32-vCPU Xeon VM with builds, on ten cores at top priority, and are single runs unless several are listed.
 
 ## A device that regenerates its blocks

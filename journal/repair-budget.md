@@ -69,7 +69,7 @@ In the simulator, on disks of 200 MiB/s, the p99 stays within twice the control 
 
 ## What remains
 
-1. **The resync misses both targets** ([figures](../docs/performance.md#tails)). The first guess was the unbudgeted replay, which is now [scheduled](replay.md). The simulator showed another cause.
+1. **The resync misses both targets** ([figures](measurements/development-builds.md#tails)). The first guess was the unbudgeted replay, which is now [scheduled](replay.md). The simulator showed another cause.
    A target that had just returned had no clients, so it requested 32 MiB in batches of 512 KiB. With small batches alone, the ratio in `F6ResyncYieldsToTheClientsOfItsSources`
    fell from 2.44 and 2.43 to 1.50 and 1.59 in the two of six seeds that had shown it. No write was paced in those runs, so that figure is the budget's alone. The test had hidden it,
    because in most seeds it ended with a small volume's resync. The cost for an idle copy has not been measured.

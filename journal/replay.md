@@ -34,5 +34,5 @@ Each row changes one thing. The simulator's figures are single runs in virtual t
 | Its controls | 16, 19, 6 | 21, 12 | |
 | Its time until all replicas were current, s | 2.0, 1.9, 1.6 | 1.9, 1.7 | |
 
-Those runs alternated, and a time limit cut off the last one. [On an idle machine](../docs/performance.md#tails), the row still misses twice the control. It includes the node's
+Those runs alternated, and a time limit cut off the last one. [On an idle machine](measurements/development-builds.md#tails), the row still misses twice the control. It includes the node's
 start and 200 handshakes, which have not been separated from the replay.

@@ -1,7 +1,7 @@
 # The first runs on separate machines
 
 **Problem.** Every timeout and window had been tuned on loopback, and every fault test ran on one
-kernel. [scale-out.md](../docs/scale-out.md) has the current figures; this entry has what went wrong.
+kernel. [scale-out.md](measurements/scale-out.md) has the current figures; this entry has what went wrong.
 
 ## Method
 

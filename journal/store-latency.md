@@ -1,7 +1,7 @@
 # The store's thread: cost per write, long steps and restart
 
 Figures marked "quiet" are three alternating runs on an idle 32-core VM. The others come from a machine
-with a load average of 40 to 100. [The store benchmark](../docs/store-benchmark.md) has the current ones.
+with a load average of 40 to 100. [The store benchmark](measurements/store-benchmark.md) has the current ones.
 
 ## Cost per write with 200 replicas
 

@@ -38,7 +38,7 @@ topology from the same code.
 
 ## Where the gateway runs
 
-Both topologies, alternately, three times each, on [separate machines](../docs/scale-out.md) with three
+Both topologies, alternately, three times each, on [separate machines](measurements/scale-out.md) with three
 storage nodes. The client is fio with 4 KiB random writes. It reaches the gateway on its own host over a
 Unix socket, and the one on a storage node over NBD with TLS.
 

@@ -2,7 +2,7 @@
 
 All figures come from short exploratory runs (2 to 3 s, one or two runs a variant) on a quiet 32-core
 VM, with three nodes on one machine. They vary by about 12%, so a smaller difference means nothing.
-[docs/performance.md](../docs/performance.md) has the figures that count. The variants are
+[docs/performance.md](measurements/development-builds.md) has the figures that count. The variants are
 environment switches in commit 8f77968.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 // Gives the empty replicas of a stopped store the metadata of replicas that are written throughout
 // and have taken random writes for long: every extent is mapped, and the delta pages are as full as
-// in the steady state. Only `walbd_full_node` can read the result (docs/store-benchmark.md).
+// in the steady state. Only `walbd_full_node` can read the result (journal/full-node.md).
 
 #include <fmt/core.h>
 

@@ -1,5 +1,5 @@
 // The device of `walbd_full_node`, which is walbd with this file linked in. It lets a machine run a
-// store that is far larger than its memory (docs/store-benchmark.md).
+// store that is far larger than its memory (journal/full-node.md).
 //
 // A store that `walbd_fill_store` has filled keeps only the first 8 bytes of each written block,
 // from which the load generator's DataGenerator derives the others. A block that was never written

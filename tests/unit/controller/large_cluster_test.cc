@@ -92,7 +92,7 @@ TEST_F(LargeClusterTest, InspectionReadsOnlyTheNodesOfTheMembers) {
   EXPECT_EQ(inspection.topology.GetStores().size(), 10U);
 }
 
-// It prints the figures of docs/scale.md, and takes minutes.
+// It prints the figures of journal/measurements/fleet.md, and takes minutes.
 TEST_F(LargeClusterTest, DISABLED_TwoThousandNodes) {
   const auto print_cpu_time = [](const char* name, const auto& run) {
     const std::clock_t start_time = std::clock();

@@ -23,8 +23,8 @@ Iteration times are the thread's processor time, and include the appends.
 bench/run --duration 8 --warmup 1 full-node-p99 full-node-closed full-node-restart
 ```
 
-These rows put the load of [`node-p99`](benchmarking.md#one-node) on 200 full volumes of 100 GiB, on six cores. **The blocks are not stored:** a
-[test device](../journal/full-node.md#a-device-that-regenerates-its-blocks) regenerates them, with no latency. The journal, the extent maps, the checkpoints and the written checksum pages are real, on tmpfs.
+These rows put the load of `node-p99` on 200 full volumes of 100 GiB, on six cores. **The blocks are not stored:** a
+[test device](../full-node.md#a-device-that-regenerates-its-blocks) regenerates them, with no latency. The journal, the extent maps, the checkpoints and the written checksum pages are real, on tmpfs.
 Every read is checked, and each measurement follows a restart, so no home page is in memory. The figures are single runs on an idle AMD EPYC VM, or (†) on a busy Xeon VM, whose runs do not count.
 
 | Metric | Measured | Target |
@@ -41,4 +41,4 @@ Every read is checked, and each measurement follows a restart, so no home page i
 
 Memory grows by 4 KiB with each extent that is read, up to 20 GiB. No run has been long enough to reach that.
 
-`thin-node` and `disk-thin-node` measure [random first writes](../journal/full-node.md#first-writes-in-a-file) in a sparse file, beside fio.
+`thin-node` and `disk-thin-node` measure [random first writes](../full-node.md#first-writes-in-a-file) in a sparse file, beside fio.

@@ -1,4 +1,4 @@
-# Scale
+# A fleet on one machine
 
 `bench/fleet` runs a whole cluster on one machine: real node processes, gateways, a controller and
 etcd, with every volume attached.
@@ -73,7 +73,7 @@ their progress records take another 2.3 cores of etcd.
 ## Method
 
 Each node has one sparse 24 TiB store with an 8 MiB journal, and racks have 20 nodes. One
-[`walbd bench`](benchmarking.md#the-load-generator) per gateway keeps an NBD connection to each of its
+`walbd bench` per gateway keeps an NBD connection to each of its
 volumes. It writes the first 32 KiB of each, and then sends 4 KiB requests there in an open loop, 30%
 of them reads, with Zipf rates of exponent 1 across the volumes. It checks every read, and reads all
 blocks back at the end.
@@ -95,7 +95,7 @@ metrics. `tests/cluster/test_fleet.py` runs the same steps with 12 nodes and 800
 ## Limits
 
 - SIGKILL closes a node's connections at once, and loses no unsynced writes here. Pauses and power
-  cuts are [tested](testing.md) on small clusters.
+  cuts are tested on small clusters.
 - While a node is paused or cut off, `status` takes at least 0.7 s until its lease ends, and 0.4 s afterwards.
 - The volumes are nearly empty, so the restart time and the memory do not include a full store's.
   [The store benchmark](store-benchmark.md#one-full-node) measures one node with 20 TiB.

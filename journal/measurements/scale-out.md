@@ -1,7 +1,7 @@
 # Scale-out
 
-These figures date from release 0.1. They come from separate virtual machines, [deployed](deployment.md) with TLS and three etcd
-members. [Scale](scale.md) has a whole fleet on one machine, and [performance](performance.md) the
+These figures date from release 0.1. They come from separate virtual machines, deployed with TLS and three etcd
+members. [Scale](fleet.md) has a whole fleet on one machine, and [performance](development-builds.md) the
 peak rates.
 
 **The network is the bottleneck here.** It is tunnelled in software on the machines' own cores, with
@@ -103,7 +103,7 @@ client's volumes.
 
 ## Promises under faults
 
-[`check_deployment.py`](deployment.md#5-check-it) recorded clients that stay on one gateway, only write,
+`check_deployment.py` recorded clients that stay on one gateway, only write,
 move between gateways, or compete for one volume. It then read every block, checked the record and ran
 `volume verify`. No run below had a violation, an error reply or differing replicas.
 
@@ -121,7 +121,7 @@ move between gateways, or compete for one volume. It then read every block, chec
 | P5 | Requests without a quorum waited, and none failed. No journal or disk was made to fill. |
 | P6 | Every volume returned to three replicas with no operator. No old copy of a disk was restored. |
 
-The [journal](../journal/separate-machines.md) has the bugs that earlier runs found.
+The [journal](../separate-machines.md) has the bugs that earlier runs found.
 
 ## Limits
 
