@@ -17,7 +17,7 @@ void AddGatewayCommands(CommandLine& command_line);
 void AddHypervisorCommands(CommandLine& command_line);
 // `walbd catalog rebuild`.
 void AddCatalogCommands(CommandLine& command_line);
-// `walbd completion`, and the hidden commands that complete a word and print the man page.
+// `walbd completion`, and the hidden commands `complete`, `man-page` and `reference`.
 void AddHelpCommands(CommandLine& command_line);
 // `walbd attachment create`, `delete` and `list`.
 void AddAttachmentCommands(CommandLine& command_line);

@@ -5,6 +5,7 @@
 #include "cli/cluster_client.h"
 #include "cli/commands.h"
 #include "cli/completion.h"
+#include "cli/reference.h"
 #include "metadata/catalog.h"
 
 namespace walbd {
@@ -87,7 +88,7 @@ void PrintManualEntry(const CLI::App& command, const std::string& path) {
   const HelpFormatter formatter;
   for (const CLI::Option* option : command.get_options()) {
     const bool is_common = option->check_lname("help") || option->check_lname("config");
-    if (is_common && command.get_parent() != nullptr) continue;
+    if (option->get_group().empty() || (is_common && command.get_parent() != nullptr)) continue;
     fmt::print(".TP\n\\fB{}\\fR{}\n{}.\n",
                EscapeRoff(formatter.make_option_name(option, option->get_positional())),
                EscapeRoff(formatter.make_option_opts(option)),
@@ -153,6 +154,12 @@ void AddHelpCommands(CommandLine& command_line) {
                            PrintManualPage(root);
                            return Status();
                          });
+
+  CLI::App& reference = *root.add_subcommand("reference", "Print the manual's tables")->group("");
+  command_line.SetAction(reference, [&root] {
+    PrintJson(BuildReference(root));
+    return Status();
+  });
 }
 
 }  // namespace walbd

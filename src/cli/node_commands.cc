@@ -280,8 +280,9 @@ void AddNodeCommands(CommandLine& command_line) {
       "maintenance", "Keep the replicas of nodes in place while they are down");
   maintenance.require_subcommand(1);
   command_line.AddConfigOption(maintenance);
-  CLI::App& start = AddNodeCommand<RunMaintenanceStart>(command_line, maintenance, arguments,
-                                                        "start", "Start or extend a maintenance");
+  CLI::App& start = AddNodeCommand<RunMaintenanceStart>(
+      command_line, maintenance, arguments, "start",
+      "Start or extend a maintenance, during which the nodes' replicas are not replaced");
   AddSecondsOption(start, "--duration", arguments->maintenance_seconds,
                    "When it ends by itself; at most 24h")
       ->check(CLI::Range(int64_t{1}, kMaxMaintenanceDuration / 1s).description(""))

@@ -271,15 +271,16 @@ void AddServerCommands(CommandLine& command_line) {
   command_line.SetConfiguredAction(
       format, [arguments](const Config& config) { return FormatNodeStore(config, *arguments); });
 
-  CLI::App& gateway = *root.add_subcommand("gateway", "Export the volumes over NBD and vhost-user");
+  CLI::App& gateway = *root.add_subcommand(
+      "gateway", "Run a gateway, which serves volumes over NBD and vhost-user");
   auto only_checks = std::make_shared<bool>(false);
   gateway.add_flag("--check", *only_checks,
                    "Only check the configuration, the certificate and the connection to etcd");
   command_line.SetConfiguredAction(
       gateway, [only_checks](const Config& config) { return RunGateway(config, *only_checks); });
 
-  CLI::App& controller =
-      *root.add_subcommand("controller", "Keep every volume at three current replicas");
+  CLI::App& controller = *root.add_subcommand(
+      "controller", "Run a controller, which keeps every volume at three current replicas");
   command_line.SetConfiguredAction(controller, RunController);
   auto removal = std::make_shared<RemovalArguments>();
   CLI::App& remove = *controller.add_subcommand("remove", "Forget a stopped controller");

@@ -1,6 +1,6 @@
 #pragma once
 
-// The configuration file. docs/configuration.md describes each key.
+// The configuration file. config_keys.cc describes each key.
 
 #include <cstdint>
 #include <filesystem>

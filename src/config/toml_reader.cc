@@ -89,7 +89,7 @@ void TomlReader::ReadSize(std::string_view key, uint64_t& size_bytes, uint64_t m
 
 void TomlReader::ReadSize(std::string_view key, std::optional<uint64_t>& size_bytes,
                           uint64_t minimum) {
-  if (table_.contains(key)) ReadSize(key, size_bytes.emplace(), minimum);
+  if (FindNode(key) != nullptr) ReadSize(key, size_bytes.emplace(), minimum);
 }
 
 void TomlReader::RejectKey(std::string_view key, std::string_view cause) {

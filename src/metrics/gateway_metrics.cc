@@ -17,12 +17,10 @@ std::array<std::pair<std::string, const RequestTotals&>, 2> ListOperations(
 void SampleVolume(const ExportSample& sample, MetricSet& metrics) {
   for (const auto& [operation, totals] : ListOperations(sample.totals)) {
     const MetricLabels labels = {{"volume", sample.volume_name}, {"operation", operation}};
-    metrics.AddCounter({"walbd_volume_requests_total", "Completed requests"}, labels,
-                       totals.latency.GetCount());
-    metrics.AddCounter({"walbd_volume_request_seconds_total", "Their total duration"}, labels,
+    metrics.AddCounter(GetMetric("walbd_volume_requests_total"), labels, totals.latency.GetCount());
+    metrics.AddCounter(GetMetric("walbd_volume_request_seconds_total"), labels,
                        totals.latency.GetTotal());
-    metrics.AddCounter({"walbd_volume_request_bytes_total", "Their data"}, labels,
-                       totals.byte_count);
+    metrics.AddCounter(GetMetric("walbd_volume_request_bytes_total"), labels, totals.byte_count);
   }
 }
 
@@ -35,22 +33,17 @@ void SampleExports(const ExportTable& table, bool exports_volume_series, MetricS
     sum.lag_entry_count += sample.lag_entry_count;
     if (exports_volume_series) SampleVolume(sample, metrics);
   }
-  metrics.AddGauge({"walbd_gateway_volumes", "Volumes with a session"}, {}, samples.size());
+  metrics.AddGauge(GetMetric("walbd_gateway_volumes"), {}, samples.size());
   const auto is_stalled = [](const ExportSample& sample) { return !sample.stall_cause.empty(); };
-  metrics.AddGauge({"walbd_gateway_stalled_volumes", "Volumes that wait for their replicas"}, {},
+  metrics.AddGauge(GetMetric("walbd_gateway_stalled_volumes"), {},
                    static_cast<size_t>(std::ranges::count_if(samples, is_stalled)));
-  metrics.AddGauge({"walbd_gateway_outstanding_requests", "Requests that await their reply"}, {},
-                   sum.outstanding_count);
-  metrics.AddGauge({"walbd_gateway_replica_lag_entries",
-                    "Committed entries that each volume's slowest voter lacks, summed"},
-                   {}, sum.lag_entry_count);
+  metrics.AddGauge(GetMetric("walbd_gateway_outstanding_requests"), {}, sum.outstanding_count);
+  metrics.AddGauge(GetMetric("walbd_gateway_replica_lag_entries"), {}, sum.lag_entry_count);
   for (const auto& [operation, totals] : ListOperations(sum.totals)) {
     const MetricLabels labels = {{"operation", operation}};
-    metrics.AddHistogram(
-        {"walbd_gateway_request_duration_seconds", "From a request's arrival to its reply"}, labels,
-        totals.latency);
-    metrics.AddCounter({"walbd_gateway_request_bytes_total", "Data of completed requests"}, labels,
-                       totals.byte_count);
+    metrics.AddHistogram(GetMetric("walbd_gateway_request_duration_seconds"), labels,
+                         totals.latency);
+    metrics.AddCounter(GetMetric("walbd_gateway_request_bytes_total"), labels, totals.byte_count);
   }
 }
 

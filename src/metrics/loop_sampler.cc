@@ -29,18 +29,17 @@ void LoopSampler::RequestSample(Source& source) {
     if (source.pending_sample.wait_for(0s) != std::future_status::ready) return;
     source.last_sample = source.pending_sample.get();
   }
-  std::packaged_task<MetricSet()> task([&loop = *source.loop, name = source.name,
-                                        functions = source.functions] {
-    MetricSet metrics;
-    metrics.AddCounter({"walbd_loop_busy_seconds_total", "Time that an event loop spent on work"},
-                       {{"loop", name}}, loop.GetBusyTime());
-    for (const auto& [event, count] : loop.GetEventCounts()) {
-      metrics.AddCounter({"walbd_events_total", "Occurrences of an infrequent event"},
-                         {{"event", event}}, count);
-    }
-    for (const SampleFunction& sample : functions) sample(metrics);
-    return metrics;
-  });
+  std::packaged_task<MetricSet()> task(
+      [&loop = *source.loop, name = source.name, functions = source.functions] {
+        MetricSet metrics;
+        metrics.AddCounter(GetMetric("walbd_loop_busy_seconds_total"), {{"loop", name}},
+                           loop.GetBusyTime());
+        for (const auto& [event, count] : loop.GetEventCounts()) {
+          metrics.AddCounter(GetMetric("walbd_events_total"), {{"event", event}}, count);
+        }
+        for (const SampleFunction& sample : functions) sample(metrics);
+        return metrics;
+      });
   source.pending_sample = task.get_future();
   source.loop->Post(std::move(task));
 }
@@ -56,8 +55,7 @@ std::vector<prometheus::MetricFamily> LoopSampler::Collect() const {
         source.pending_sample.wait_until(deadline) == std::future_status::ready;
     if (has_answered) source.last_sample = source.pending_sample.get();
     metrics.Merge(source.last_sample);
-    metrics.AddGauge({"walbd_loop_responsive", "1 if the event loop answered this scrape in time"},
-                     {{"loop", source.name}}, has_answered);
+    metrics.AddGauge(GetMetric("walbd_loop_responsive"), {{"loop", source.name}}, has_answered);
   }
   return metrics.Export(common_labels_);
 }

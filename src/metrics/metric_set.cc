@@ -7,9 +7,9 @@
 
 namespace walbd {
 
-MetricSet::Series& MetricSet::GetSeries(MetricName name, prometheus::MetricType type,
+MetricSet::Series& MetricSet::GetSeries(const MetricDefinition& metric, prometheus::MetricType type,
                                         const MetricLabels& labels) {
-  Family& family = families_.try_emplace(name.name, name.help, type).first->second;
+  Family& family = families_.try_emplace(metric.name, metric.help, type).first->second;
   WALBD_CHECK(family.type == type);
   return family.series[labels];
 }

@@ -9,29 +9,25 @@
 #include <vector>
 
 #include "base/duration_histogram.h"
+#include "metrics/metric_definitions.h"
 
 namespace walbd {
 
 using MetricLabels = prometheus::Labels;
 
-// Both strings are literals. docs/metrics.md lists every metric.
-struct MetricName {
-  std::string_view name;
-  std::string_view help;
-};
-
 // The samples of one scrape. Adding to a series that exists sums the values, so that the event
 // loops of a process report one total. A duration is exported in seconds.
 class MetricSet {
  public:
-  void AddCounter(MetricName name, const MetricLabels& labels, auto value) {
-    GetSeries(name, prometheus::MetricType::Counter, labels).value += ConvertToNumber(value);
+  void AddCounter(const MetricDefinition& metric, const MetricLabels& labels, auto value) {
+    GetSeries(metric, prometheus::MetricType::Counter, labels).value += ConvertToNumber(value);
   }
-  void AddGauge(MetricName name, const MetricLabels& labels, auto value) {
-    GetSeries(name, prometheus::MetricType::Gauge, labels).value += ConvertToNumber(value);
+  void AddGauge(const MetricDefinition& metric, const MetricLabels& labels, auto value) {
+    GetSeries(metric, prometheus::MetricType::Gauge, labels).value += ConvertToNumber(value);
   }
-  void AddHistogram(MetricName name, const MetricLabels& labels, const DurationHistogram& value) {
-    GetSeries(name, prometheus::MetricType::Histogram, labels).histogram += value;
+  void AddHistogram(const MetricDefinition& metric, const MetricLabels& labels,
+                    const DurationHistogram& value) {
+    GetSeries(metric, prometheus::MetricType::Histogram, labels).histogram += value;
   }
   void Merge(const MetricSet& other);
 
@@ -54,7 +50,8 @@ class MetricSet {
   }
   static double ConvertToNumber(std::integral auto value) { return static_cast<double>(value); }
 
-  Series& GetSeries(MetricName name, prometheus::MetricType type, const MetricLabels& labels);
+  Series& GetSeries(const MetricDefinition& metric, prometheus::MetricType type,
+                    const MetricLabels& labels);
 
   std::map<std::string_view, Family> families_;
 };

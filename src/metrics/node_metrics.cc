@@ -14,70 +14,62 @@ MetricLabels AddLabel(MetricLabels labels, const std::string& key, std::string_v
 }
 
 void SampleSpace(const StoreStatistics& statistics, const MetricLabels& store, MetricSet& metrics) {
-  metrics.AddGauge({"walbd_store_capacity_bytes", "Size of the block region"}, store,
-                   statistics.capacity_bytes);
-  metrics.AddGauge({"walbd_store_reserved_bytes", "Space promised to replicas"}, store,
-                   statistics.reserved_bytes);
-  metrics.AddGauge({"walbd_store_allocated_bytes", "Space in allocated extents"}, store,
-                   statistics.allocated_bytes);
+  metrics.AddGauge(GetMetric("walbd_store_capacity_bytes"), store, statistics.capacity_bytes);
+  metrics.AddGauge(GetMetric("walbd_store_reserved_bytes"), store, statistics.reserved_bytes);
+  metrics.AddGauge(GetMetric("walbd_store_allocated_bytes"), store, statistics.allocated_bytes);
 }
 
 void SampleJournal(const StoreStatistics& statistics, const MetricLabels& store,
                    MetricSet& metrics) {
-  metrics.AddGauge({"walbd_store_journal_size_bytes", "Size of the journal"}, store,
+  metrics.AddGauge(GetMetric("walbd_store_journal_size_bytes"), store,
                    statistics.journal_size_bytes);
-  constexpr MetricName kOccupancy{"walbd_store_journal_used_bytes", "Journal occupancy by cause"};
+  constexpr MetricDefinition kOccupancy = GetMetric("walbd_store_journal_used_bytes");
   metrics.AddGauge(kOccupancy, AddLabel(store, "cause", "unflushed"),
                    statistics.journal_unflushed_bytes);
   metrics.AddGauge(kOccupancy, AddLabel(store, "cause", "retained"),
                    statistics.journal_retained_bytes);
-  metrics.AddGauge({"walbd_store_spilled_bytes", "Unstable entries moved out of the journal"},
-                   store, statistics.spilled_bytes);
+  metrics.AddGauge(GetMetric("walbd_store_spilled_bytes"), store, statistics.spilled_bytes);
 }
 
 void SampleTraffic(const StoreActivity& activity, const MetricLabels& store, MetricSet& metrics) {
   const StoreStatistics& statistics = activity.statistics;
-  metrics.AddCounter({"walbd_store_appended_bytes_total", "Data appended by replicas"}, store,
+  metrics.AddCounter(GetMetric("walbd_store_appended_bytes_total"), store,
                      statistics.appended_blocks * kBlockSize);
-  metrics.AddCounter({"walbd_store_read_bytes_total", "Data read by clients, peers and the scrub"},
-                     store, statistics.read_blocks * kBlockSize);
-  constexpr MetricName kWritten{"walbd_store_written_bytes_total", "Device writes by region"};
+  metrics.AddCounter(GetMetric("walbd_store_read_bytes_total"), store,
+                     statistics.read_blocks * kBlockSize);
+  constexpr MetricDefinition kWritten = GetMetric("walbd_store_written_bytes_total");
   metrics.AddCounter(kWritten, AddLabel(store, "region", "journal"),
                      statistics.journal_written_bytes);
   metrics.AddCounter(kWritten, AddLabel(store, "region", "blocks"), statistics.flushed_bytes);
   metrics.AddCounter(kWritten, AddLabel(store, "region", "metadata"),
                      statistics.metadata_written_bytes);
-  metrics.AddCounter(
-      {"walbd_store_flusher_busy_seconds_total", "Time with block-region writes in flight"}, store,
-      Duration(statistics.flusher_busy_ns));
-  metrics.AddCounter(
-      {"walbd_store_throttle_delay_seconds_total", "Time during which appends were delayed"}, store,
-      Duration(statistics.throttle_delay_ns));
-  metrics.AddCounter({"walbd_store_checksum_errors_total", "Blocks that failed their checksum"},
-                     store, statistics.checksum_error_count);
-  metrics.AddHistogram(
-      {"walbd_store_journal_write_duration_seconds", "Duration of a synchronous journal write"},
-      store, activity.journal_write_latency);
-  metrics.AddHistogram({"walbd_store_read_duration_seconds", "Time to serve a client's read"},
-                       store, activity.client_reads.latency);
+  metrics.AddCounter(GetMetric("walbd_store_flusher_busy_seconds_total"), store,
+                     Duration(statistics.flusher_busy_ns));
+  metrics.AddCounter(GetMetric("walbd_store_throttle_delay_seconds_total"), store,
+                     Duration(statistics.throttle_delay_ns));
+  metrics.AddCounter(GetMetric("walbd_store_checksum_errors_total"), store,
+                     statistics.checksum_error_count);
+  metrics.AddHistogram(GetMetric("walbd_store_journal_write_duration_seconds"), store,
+                       activity.journal_write_latency);
+  metrics.AddHistogram(GetMetric("walbd_store_read_duration_seconds"), store,
+                       activity.client_reads.latency);
 }
 
 void SampleReplicas(std::vector<ReplicaStatus> replicas, const MetricLabels& store,
                     MetricSet& metrics) {
   for (uint8_t index = 0; index <= std::to_underlying(ReplicaState::kLast); ++index) {
     const auto state = static_cast<ReplicaState>(index);
-    metrics.AddGauge({"walbd_store_replicas", "Replicas by state"},
+    metrics.AddGauge(GetMetric("walbd_store_replicas"),
                      AddLabel(store, "state", GetReplicaStateName(state)),
                      std::ranges::count(replicas, state, &ReplicaStatus::state));
   }
   replicas.emplace_back();  // Makes the sums exist in an empty store.
   for (const ReplicaStatus& replica : replicas) {
-    metrics.AddGauge({"walbd_store_resync_size_bytes", "Size of the resyncs in progress"}, store,
+    metrics.AddGauge(GetMetric("walbd_store_resync_size_bytes"), store,
                      replica.resync_total_blocks * kBlockSize);
-    metrics.AddGauge({"walbd_store_resync_remaining_bytes", "What those have yet to copy"}, store,
+    metrics.AddGauge(GetMetric("walbd_store_resync_remaining_bytes"), store,
                      replica.resync_remaining_blocks * kBlockSize);
-    metrics.AddGauge({"walbd_store_damaged_blocks", "Known damaged blocks that await repair"},
-                     store, replica.damaged_block_count);
+    metrics.AddGauge(GetMetric("walbd_store_damaged_blocks"), store, replica.damaged_block_count);
   }
 }
 
@@ -91,10 +83,10 @@ void SampleShard(const ShardServer& shard, const MetricLabels& store, MetricSet&
 
 void SampleStore(const StoreHost& host, const MetricLabels& store, MetricSet& metrics) {
   const StoreServer* server = host.GetServer();
-  metrics.AddGauge({"walbd_store_up", "1 if the store serves requests"}, store, server != nullptr);
+  metrics.AddGauge(GetMetric("walbd_store_up"), store, server != nullptr);
   if (server == nullptr) return;
-  metrics.AddGauge({"walbd_store_reservable_bytes", "The capacity times the overcommit ratio"},
-                   store, host.GetRecord().reservable_bytes);
+  metrics.AddGauge(GetMetric("walbd_store_reservable_bytes"), store,
+                   host.GetRecord().reservable_bytes);
   SampleSpace(server->GetFirstShard().GetReplicas().GetActivity().statistics, store, metrics);
   SampleShard(server->GetFirstShard(), store, metrics);
 }

@@ -11,7 +11,6 @@ import pytest
 
 from harness.api import DOCUMENT, ApiClient
 from harness.cluster import BLOCK_SIZE, MIB
-from harness.processes import run_command
 from harness.volume import connect
 
 REPOSITORY = Path(__file__).parents[2]
@@ -33,9 +32,8 @@ def call_twice(api, *request):
     return result
 
 
-def test_document_is_valid_and_the_manual_is_current():
+def test_document_is_valid():
     jsonschema.validate(DOCUMENT, json.loads(OPENAPI_SCHEMA.read_text()))
-    run_command(REPOSITORY / "scripts" / "update-api-reference.py", "--check")
 
 
 def test_every_documented_operation_works_and_can_be_repeated(cluster):

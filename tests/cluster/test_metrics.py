@@ -104,10 +104,15 @@ def test_exported_metrics_are_well_formed_and_documented(cluster, volume):
                            "the controller has surveyed the cluster")
         pages = [fetch_text(cluster, name) for name in PROCESSES]
     exported = set()
+    exported_labels = {}
     for page in pages:
         subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
         exported.update(re.findall(f"^# TYPE ({METRIC_PATTERN})", page, re.MULTILINE))
+        for name, labels in re.findall(r"^(\w+?)(?:_sum)?{(.*)}", page, re.MULTILINE):
+            exported_labels[name] = set(re.findall(r'(\w+)="', labels)) - {"process"}
     assert exported == set(re.findall(METRIC_PATTERN, (REPOSITORY / "docs/metrics.md").read_text()))
+    for metric in json.loads(run_command(cluster.executable, "reference").stdout)["metrics"]:
+        assert exported_labels[metric["name"]] == set(metric["labels"].split()), metric["name"]
     alert_metrics = re.findall(METRIC_PATTERN, ALERT_RULES.read_text())
     assert {name.removesuffix("_bucket") for name in alert_metrics} <= exported
 

@@ -196,8 +196,8 @@ void AddClusterCommands(CommandLine& command_line) {
   });
 
   AddRevokeCommand(command_line, cluster, arguments);
-  SetClusterAction(command_line, *cluster.add_subcommand("audit", "Print who has changed what"),
-                   arguments, PrintAuditLog);
+  SetClusterAction(command_line, *cluster.add_subcommand("audit", "Print the audit log"), arguments,
+                   PrintAuditLog);
 }
 
 }  // namespace walbd

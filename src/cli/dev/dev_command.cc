@@ -27,7 +27,8 @@ CLI::App& AddDevSubcommand(CLI::App& dev, const std::string& name, const std::st
 }
 
 void AddProcessName(CLI::App& command, DevArguments& arguments) {
-  command.add_option("NAME", arguments.process_name, "etcdN, controllerN, nodeN or gatewayN")
+  command
+      .add_option("NAME", arguments.process_name, "etcdN, controllerN, nodeN, gatewayN or relayN")
       ->required();
 }
 
@@ -82,7 +83,8 @@ void AddDevCommand(CommandLine& command_line) {
   auto arguments = std::make_shared<DevArguments>();
   CLI::App& dev = *command_line.GetRoot().add_subcommand("dev", "Run a cluster on this machine");
 
-  CLI::App& up = AddDevSubcommand(dev, "up", "Start the cluster, reusing its data", *arguments);
+  CLI::App& up = AddDevSubcommand(
+      dev, "up", "Start a local cluster, and reuse its data and options", *arguments);
   AddUpOptions(up, *arguments);
   command_line.SetAction(up, [arguments] {
     Status started =

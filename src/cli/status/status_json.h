@@ -1,6 +1,6 @@
 #pragma once
 
-// The --json output. docs/cli.md describes its fields.
+// The --json output. docs/cli.md lists its fields.
 
 #include <string_view>
 

@@ -69,7 +69,7 @@ Status RunRollback(ClusterClient& client, const RestoreArguments& arguments) {
 void AddFlattenAndRollbackCommands(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<RestoreArguments>();
   CLI::App& flatten = *volume.add_subcommand(
-      "flatten", "Copy a clone's inherited blocks, even while it is attached");
+      "flatten", "End a clone's dependence on its parent, even while it is attached");
   SetClusterAction(command_line, flatten, arguments, RunFlatten);
   AddVolumeName(flatten, arguments->name);
 

@@ -100,7 +100,9 @@ void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume) {
       "accept-doubtful", "Make one node's doubtful copies the content of their blocks");
   SetClusterAction(command_line, accept_command, arguments, RunAcceptDoubtful);
   AddVolumeName(accept_command, arguments->name);
-  accept_command.add_option("--from", arguments->node_name, "Node that has the copies")->required();
+  accept_command.add_option("--from", arguments->node_name, "Node that has the copies")
+      ->type_name("NODE")
+      ->required();
   accept_command
       .add_option("--offset", arguments->offsets, "Accept only the block at this byte offset")
       ->allow_extra_args(false);

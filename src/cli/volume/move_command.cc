@@ -37,8 +37,10 @@ void AddMoveCommand(CommandLine& command_line, CLI::App& volume) {
   SetClusterAction(command_line, command, arguments, RunMove);
   AddVolumeName(command, arguments->name);
   command.add_option("--from", options.source, "Its node, or its store's address or id")
+      ->type_name("STORE")
       ->required();
-  command.add_option("--to", options.target, "A node or a store (default: chosen as for a drain)");
+  command.add_option("--to", options.target, "A node or a store (default: chosen as for a drain)")
+      ->type_name("STORE");
   command.add_flag("--force", options.may_share_rack, "Even if replicas will share a rack");
   CLI::Option* wait = command.add_flag("--wait", options.waits, "Wait until the move has ended");
   AddSecondsOption(command, "--timeout", arguments->timeout_seconds, "Fail after this long")

@@ -123,8 +123,7 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
     return command;
   };
 
-  CLI::App& set = add_command(
-      volume, "set", "Change a volume's rate limits or labels, or make it read-only", RunSet);
+  CLI::App& set = add_command(volume, "set", "Change a volume's settings", RunSet);
   arguments->settings.AddTo(set);
   SetUsageCheck(set, [arguments] {
     if (arguments->settings != SettingsOptions()) return arguments->settings.Validate();
@@ -141,8 +140,9 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
       ->required();
   start.add_flag("--unverified", arguments->is_unverified,
                  "Admit one migrated or restored guest without checking that its state is current");
-  CLI::App& takeover =
-      add_command(volume, "takeover", "Fence a hung host and pass its volumes on", RunTakeover);
+  CLI::App& takeover = add_command(
+      volume, "takeover",
+      "Take one volume, or all volumes of a failed host, from their clients for good", RunTakeover);
   takeover.add_option("--to", arguments->gateway_name, "The destination gateway")
       ->type_name("GATEWAY");
   takeover

@@ -6,6 +6,8 @@
 namespace walbd {
 
 void SettingsOptions::AddTo(CLI::App& command) {
+  const std::string previous_group = command.option_defaults()->get_group();
+  command.option_defaults()->group("Settings");
   const auto add_count = [&](const char* name, std::optional<uint64_t>& count, const char* text) {
     command.add_option(name, count, text)
         ->check(CLI::Range(uint64_t{0}, kMaxRequestCount).description(""));
@@ -28,6 +30,7 @@ void SettingsOptions::AddTo(CLI::App& command) {
              "--any-class", [this] { device_class = ""; }, "Undo --class")
       ->excludes(named_class);
   AddLabelOptions(command, *this);
+  command.option_defaults()->group(previous_group);
 }
 
 }  // namespace walbd

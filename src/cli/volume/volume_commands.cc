@@ -294,7 +294,9 @@ void AddVolumeCommands(CommandLine& command_line) {
   SetClusterAction(command_line, clone, arguments, RunCreate);
   AddNameOption(clone, "VOLUME", arguments->source.volume_name, "volume", "The parent")->required();
   AddVolumeName(clone, arguments->name);
-  AddNameOption(clone, "--snapshot", arguments->source.snapshot_name, "snapshot", "Of the parent")
+  AddNameOption(clone, "--snapshot", arguments->source.snapshot_name, "snapshot",
+                "The parent's snapshot")
+      ->type_name("NAME")
       ->required();
   AddSizeOption(clone, "--size", arguments->size_bytes, "Volume size (default: the snapshot's)");
   SetUsageCheck(clone, [&command_line, &clone, arguments] {
@@ -304,13 +306,16 @@ void AddVolumeCommands(CommandLine& command_line) {
   CLI::App& list = add_command("list", "List the volumes", RunList);
   add_command("info", "Show a volume and its replicas", RunInfo);
   CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
-  CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
+  CLI::App& resize =
+      add_command("resize", "Grow a volume, and move replicas if it must", RunResize);
   CLI::App& rename = add_command("rename", "Rename a volume that is not attached", RunRename);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
-  CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
-  CLI::App& recover =
-      add_command("force-recover", "Recover a volume from its last replica, losing what it lacks",
-                  RunForceRecover);
+  CLI::App& verify = add_command(
+      "verify", "Check that all three replicas are identical, and repair damaged copies",
+      RunVerify);
+  CLI::App& recover = add_command(
+      "force-recover", "Recover a volume from one replica, and lose the writes that it lacks",
+      RunForceRecover);
   CLI::App& discard = add_command(
       "discard-kept", "Discard the replicas that a forced recovery has kept", RunDiscardKept);
 
@@ -340,8 +345,7 @@ void AddVolumeCommands(CommandLine& command_line) {
     command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
   }
   for (CLI::App* command : {&create, &clone}) {
-    command
-        ->add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
+    command->add_option("--count", arguments->count, "Create this many volumes, from NAME-0 on")
         ->check(CLI::Range(1U, CreateVolumeSeriesOperation::kMaxCount));
     arguments->settings.AddTo(*command);
     command->add_flag("--if-not-exists", arguments->is_idempotent,
@@ -365,8 +369,10 @@ void AddVolumeCommands(CommandLine& command_line) {
                   "Delete even if too few replicas answer to show that it is not attached");
   recover.add_flag("--client-stopped", arguments->is_client_stopped,
                    "State that the volume's client is stopped, or that its host is powered off");
-  recover.add_option("--from", arguments->recovery_source,
-                     "The replica to keep, by its id or its node (default: the highest log)");
+  recover
+      .add_option("--from", arguments->recovery_source,
+                  "The replica to keep, by its id or its node (default: the highest log)")
+      ->type_name("REPLICA");
   AddUriOptions(uri, *arguments);
 }
 
