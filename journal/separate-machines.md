@@ -15,7 +15,7 @@ addresses and injects no faults, so it runs on any cluster.
 | Run | Symptom | Cause | Change |
 |---|---|---|---|
 | A power cut of everything, then one machine destroyed | Two volumes stalled for 87 s, until their clients exited. Their repair stalled too. | A new session waits 10 s for the third replica after a crash. These clients gave up after 1 and 8 s, so each attempt started the wait again, and displaced the maintenance writer. | The replica counts the wait across sessions. The same faults then stalled such clients for 24 s, of which the nodes were down for 5. |
-| 1 MiB writes, no fault | Replicas left the writer's window, and some resynced. | Three assumptions that hold only if the stores are the bottleneck. | [slow-replica.md](slow-replica.md#what-a-real-network-showed) |
+| 1 MiB writes, no fault | Replicas left the writer's window, and some resynced. | Three assumptions that hold only if the stores are the bottleneck. | [slow-replica.md](slow-replica.md) |
 | Partitions between NBD clients and their gateway | **Stale reads**, a violation of P2 and P3. | A retransmitted write of a closed connection. | [nbd-reconnect.md](nbd-reconnect.md#clients-on-another-host) |
 | The same, with the first fix | Three of eight clients hung. | The probe itself. | The same entry |
 

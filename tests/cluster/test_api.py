@@ -13,7 +13,6 @@ from harness.api import DOCUMENT, ApiClient
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
-REPOSITORY = Path(__file__).parents[2]
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 NEW_VOLUME = {"size_bytes": MIB}
 

@@ -110,7 +110,8 @@ def test_exported_metrics_are_well_formed_and_documented(cluster, volume):
         exported.update(re.findall(f"^# TYPE ({METRIC_PATTERN})", page, re.MULTILINE))
         for name, labels in re.findall(r"^(\w+?)(?:_sum)?{(.*)}", page, re.MULTILINE):
             exported_labels[name] = set(re.findall(r'(\w+)="', labels)) - {"process"}
-    assert exported == set(re.findall(METRIC_PATTERN, (REPOSITORY / "docs/metrics.md").read_text()))
+    manual_page = (REPOSITORY / "docs/metrics.md").read_text()
+    assert exported == set(re.findall(f"`({METRIC_PATTERN})`", manual_page))
     for metric in json.loads(run_command(cluster.executable, "reference").stdout)["metrics"]:
         assert exported_labels[metric["name"]] == set(metric["labels"].split()), metric["name"]
     alert_metrics = re.findall(METRIC_PATTERN, ALERT_RULES.read_text())

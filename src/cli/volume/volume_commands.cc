@@ -306,13 +306,10 @@ void AddVolumeCommands(CommandLine& command_line) {
   CLI::App& list = add_command("list", "List the volumes", RunList);
   add_command("info", "Show a volume and its replicas", RunInfo);
   CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
-  CLI::App& resize =
-      add_command("resize", "Grow a volume, and move replicas if it must", RunResize);
+  CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
   CLI::App& rename = add_command("rename", "Rename a volume that is not attached", RunRename);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
-  CLI::App& verify = add_command(
-      "verify", "Check that all three replicas are identical, and repair damaged copies",
-      RunVerify);
+  CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
   CLI::App& recover = add_command(
       "force-recover", "Recover a volume from one replica, and lose the writes that it lacks",
       RunForceRecover);
