@@ -3,19 +3,13 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/block_reader.h"
 #include "protocol/snapshot_messages.h"
 #include "protocol/store_client.h"
 
 namespace walbd {
 
-// The functions ask each of `members` in turn, and the next one too while a member is slow. One
-// that fails or is overtaken moves to the end of `members`, which concurrent calls may share. If no
-// member answers, they fail with kPermissionDenied after two such refusals, or else kUnavailable.
-
-enum class DamageReport : uint8_t {
-  kFromAnyMember,
-  kFromAllVoters,  // The read fails with kUnavailable while a silent voter may have the block.
-};
+// The functions ask `members` as MemberCalls does, and fail like it if no member answers.
 
 // Reads blocks of a snapshot until all are intact. Those that no member supplies are damaged.
 // A member is slow only beyond `usual_latency`: under overload, a second request would add to that.

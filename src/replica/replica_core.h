@@ -28,6 +28,8 @@ struct ReplicaCore {
   // The log has more blocks if a restore of etcd has undone a resize.
   uint64_t GetBlockCount() const { return metadata.layout.GetBlockCount(); }
   bool IsResyncing() const { return resync_base.has_value(); }
+  // It is suspect too, but is kept until an operator decides.
+  bool IsDiverged() const { return metadata.is_diverged && log.IsSuspect(); }
   // Whether its blocks are complete up to its commit seq.
   bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }
   // The end of the log that its votes and acknowledgements stand for.

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "protocol/ancestor_ticket.h"
-#include "writer/block_merger.h"
+#include "protocol/block_reader.h"
 
 namespace walbd {
 namespace {

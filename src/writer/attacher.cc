@@ -35,14 +35,6 @@ bool IsNotGranted(const std::unique_ptr<MemberSession>& member) {
   return member->IsRejectedFor(RejectionReason::kNotGranted);
 }
 
-bool HasUndoneResize(const MemberSession& member, const VolumeLayout& layout) {
-  const Rejection* rejection = member.GetRejection();
-  if (rejection == nullptr) return false;
-  const std::optional<VolumeLayout>& reported = rejection->layout;
-  return reported && reported->generation >= layout.generation &&
-         reported->size_bytes < layout.size_bytes;
-}
-
 bool MayAcceptSession(const MemberSession& member) {
   return member.GetState() != State::kUnreachable &&
          !member.IsRejectedFor(RejectionReason::kNotGranted) &&
@@ -126,20 +118,8 @@ void Attacher::Evaluate() {
   for (const auto& member : members_) {
     if (member->GetRejection() != nullptr && HandleRejection(*member->GetRejection())) return;
   }
-  if (!HasQuorum(
-          [](auto& member) { return !member.IsRejectedFor(RejectionReason::kNotGranted); })) {
-    Stop({ErrorCode::kPermissionDenied,
-          fmt::format(
-              "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
-              layout_.name, options_.owner_name)});
-    return;
-  }
-  // Clients may have requests beyond the members' size, so only a new session can use their layout.
-  if (options_.has_clients &&
-      !HasQuorum([this](auto& member) { return !HasUndoneResize(member, layout_); })) {
-    Stop({ErrorCode::kConflict,
-          fmt::format("the resize of volume {} to {} bytes was undone, as by a restore of etcd",
-                      layout_.name, layout_.size_bytes)});
+  if (Status acceptable = policy_.CheckRejections(); !acceptable) {
+    Stop(std::move(acceptable.error()));
     return;
   }
   // A member that missed a handover keeps this session's claim, and the new owner may need that

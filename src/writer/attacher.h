@@ -31,7 +31,6 @@ class Attacher {
     AttachMode mode = AttachMode::kClient;  // Of the first attach.
     std::string owner_name;
     bool ignores_minority_claims = false;  // See WriterOptions.
-    bool has_clients = true;               // They may rely on the layout's size.
   };
 
   struct Plan {
@@ -47,6 +46,8 @@ class Attacher {
     virtual uint64_t GetSessionId() const = 0;
     // Whether Options::mode may still be kForced under the current layout.
     virtual bool MayForce() const = 0;
+    // Fails if the members' rejections leave no quorum that could ever accept the session.
+    virtual Status CheckRejections() const = 0;
     // The plan is provisional, because a replica's state may change until it has promised. It fails
     // only if `has_quorum`, which tells that a quorum has answered the probe.
     virtual Result<Plan> DecideFromProbes(bool has_quorum) = 0;

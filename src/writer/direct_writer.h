@@ -16,8 +16,8 @@ struct DirectWriterOptions : WriterOptions {
   std::optional<VolumeVersion> new_version;  // For the first epoch of a VM, which has saved it.
   // The next two are optional, and must not destroy the writer.
   // A VM's write waits for AllowWrites. It runs repeatedly.
-  std::move_only_function<void()> on_version_needed;
-  std::move_only_function<void()> on_epoch_committed;  // GetDecision has changed.
+  std::move_only_function<void() const> on_version_needed;
+  std::move_only_function<void() const> on_epoch_committed;  // GetDecision has changed.
 };
 
 // A session that serves requests only in its own epoch. It has no standby.
@@ -39,6 +39,6 @@ class DirectWriter : public Writer {
 // holds.
 std::vector<VmIdentity> ListExitedVms(const OwnershipRecord& record,
                                       const std::string& gateway_name,
-                                      std::move_only_function<bool(const VmIdentity&)>& is_vm_gone);
+                                      const VmExitPredicate& is_vm_gone);
 
 }  // namespace walbd

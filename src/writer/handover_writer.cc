@@ -36,7 +36,7 @@ class HandoverWriter final : public StandbyWriter {
 
   // A session in standby has no claim that would keep a writer from a reader's volume.
   Status CheckNoNewWriter(const OwnershipRecord& record) {
-    has_only_readers_ = options_.has_only_readers && options_.has_only_readers();
+    has_only_readers_ = GetOptions().has_only_readers && GetOptions().has_only_readers();
     if (!first_version_ || !has_only_readers_) first_version_ = record.GetVersion();
     if (first_version_ == record.GetVersion()) return {};
     return MakeError(ErrorCode::kConflict,
@@ -46,8 +46,9 @@ class HandoverWriter final : public StandbyWriter {
 
   OwnershipResult Decide() {
     OwnershipState state{.record = ownership_.value_or(OwnershipRecord())};
-    state.exited_vms = ListExitedVms(state.record, options_.owner_name, options_.is_vm_gone);
-    return DecideOwnership(GetLayout(), {.gateway_name = options_.owner_name}, state);
+    state.exited_vms =
+        ListExitedVms(state.record, GetOptions().owner_name, GetOptions().is_vm_gone);
+    return DecideOwnership(GetLayout(), {.gateway_name = GetOptions().owner_name}, state);
   }
 
   void Update() override {
@@ -75,7 +76,7 @@ class HandoverWriter final : public StandbyWriter {
     loop_.CountEvent(is_ordinary_client_ ? "writer.attach_after_handover" : "writer.takeover");
     DirectWriterOptions options;
     options.mode = mode;
-    options.expects_writes = options_.expects_writes || HasWaitingWrites();
+    options.expects_writes = GetOptions().expects_writes || HasWaitingWrites();
     StartAttach(std::move(options));
   }
 
@@ -107,7 +108,7 @@ class HandoverWriter final : public StandbyWriter {
   }
 
   bool StopIfWriteWasAbandoned() {
-    if (!options_.has_abandoned_request || !options_.has_abandoned_request()) return false;
+    if (!GetOptions().has_abandoned_request || !GetOptions().has_abandoned_request()) return false;
     Stop({ErrorCode::kConflict, "a client closed its connection before the handover was complete"});
     return true;
   }
@@ -117,12 +118,12 @@ class HandoverWriter final : public StandbyWriter {
     if (Status same = CheckNoNewWriter(GetSession()->GetDecision().record); !same) {
       return Stop(std::move(same.error()));
     }
-    if (options_.start_client_probes) options_.start_client_probes();
+    if (GetOptions().start_client_probes) GetOptions().start_client_probes();
     FinishAttach();
   }
 
   void FinishAttach() {
-    if (options_.poll_client_probes && !options_.poll_client_probes()) {
+    if (GetOptions().poll_client_probes && !GetOptions().poll_client_probes()) {
       return probe_timer_.Start(kProbePollInterval);
     }
     if (StopIfWriteWasAbandoned()) return;

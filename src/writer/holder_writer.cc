@@ -17,8 +17,8 @@ class HolderWriter final : public StandbyWriter {
  public:
   HolderWriter(StoreClient& client, WriterOptions options)
       : StandbyWriter(client, std::move(options)),
-        request_(options_.holder.value_or(HolderRequest())) {
-    WALBD_CHECK(!request_.vm || (request_.guest.attachment_id != 0 && options_.save_guest));
+        request_(GetOptions().holder.value_or(HolderRequest())) {
+    WALBD_CHECK(!request_.vm || (request_.guest.attachment_id != 0 && GetOptions().save_guest));
     Attach();
   }
 
@@ -69,14 +69,14 @@ class HolderWriter final : public StandbyWriter {
     if (loaded_guest_) return false;
     const OwnershipRecord record = sample.ownership.value_or(OwnershipRecord());
     const Attachments attachments = record.GetAttachments();
-    const Holder* own = FindOwnHolder(attachments, options_.owner_name, request_);
+    const Holder* own = FindOwnHolder(attachments, GetOptions().owner_name, request_);
     const bool is_unclaimed = !sample.has_client_session;
     bool may_read = true;
     if (IsIncoming()) {
       // A plain source keeps an unverified VM from joining until it disconnects.
       needs_attach_ |=
           is_unclaimed && attachments.holders.empty() &&
-          HasUnverifiedAdmission(GetLayout().settings, attachments, options_.owner_name);
+          HasUnverifiedAdmission(GetLayout().settings, attachments, GetOptions().owner_name);
     } else if (own != nullptr) {
       ApplyRecord(record);
       needs_attach_ |= is_unclaimed && MayKeepEpoch(attachments.holders, *own);
@@ -92,7 +92,7 @@ class HolderWriter final : public StandbyWriter {
   // `record` names the holder or admits it as an unrecorded reader, unless the VM is incoming.
   void ApplyRecord(const OwnershipRecord& record) {
     const Attachments attachments = record.GetAttachments();
-    const Holder* own = FindOwnHolder(attachments, options_.owner_name, request_);
+    const Holder* own = FindOwnHolder(attachments, GetOptions().owner_name, request_);
     own_ = own != nullptr ? std::optional(*own) : std::nullopt;
     version_ = attachments.version;
     is_format_4_ = record.attachments.has_value();
@@ -159,7 +159,7 @@ class HolderWriter final : public StandbyWriter {
   void SaveGuestState() {
     has_unsaved_guest_ = false;
     is_saving_ = true;
-    options_.save_guest(request_.guest, [this, observer = lifetime_.Observe()](Status status) {
+    GetOptions().save_guest(request_.guest, [this, observer = lifetime_.Observe()](Status status) {
       if (observer.expired()) return;
       save_status_ = std::move(status);
       saved_timer_.Defer();

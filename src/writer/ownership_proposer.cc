@@ -9,14 +9,23 @@ namespace {
 // A gateway of release 0.3 takes the higher bits of a session id for the tag of a handover.
 constexpr uint64_t kSessionIdLimit = uint64_t{1} << 44;
 
+bool HasUndoneResize(const MemberSession& member, const VolumeLayout& layout) {
+  const Rejection* rejection = member.GetRejection();
+  if (rejection == nullptr) return false;
+  const std::optional<VolumeLayout>& reported = rejection->layout;
+  return reported && reported->generation >= layout.generation &&
+         reported->size_bytes < layout.size_bytes;
+}
+
 }  // namespace
 
 OwnershipProposer::OwnershipProposer(EventLoop& loop, const VolumeLayout& layout,
-                                     const MemberSessions& members, DirectWriterOptions& options)
+                                     const MemberSessions& members,
+                                     const DirectWriterOptions& options)
     : loop_(loop),
       layout_(layout),
       members_(members),
-      is_vm_gone_(std::move(options.is_vm_gone)),
+      options_(options),
       session_{.id = loop.GenerateRandom() % kSessionIdLimit | 1,
                .gateway_name = options.owner_name,
                .is_maintenance = options.mode == AttachMode::kMaintenance,
@@ -48,8 +57,30 @@ bool OwnershipProposer::MayForce() const {
          session_.handover_generation == layout_.settings.handover.value_or(Handover()).generation;
 }
 
+Status OwnershipProposer::CheckRejections() const {
+  if (!HasQuorum([](const MemberSession& member) {
+        return !member.IsRejectedFor(RejectionReason::kNotGranted);
+      })) {
+    return MakeError(
+        ErrorCode::kPermissionDenied,
+        "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
+        layout_.name, options_.owner_name);
+  }
+  // The stop of a LeaveCommand would count as its completion.
+  const bool has_clients = !session_.is_maintenance && !(options_.command && options_.holder);
+  // Clients may have requests beyond the members' size, so only a new session can use their layout.
+  if (has_clients && !HasQuorum([this](const MemberSession& member) {
+        return !HasUndoneResize(member, layout_);
+      })) {
+    return MakeError(ErrorCode::kConflict,
+                     "the resize of volume {} to {} bytes was undone, as by a restore of etcd",
+                     layout_.name, layout_.size_bytes);
+  }
+  return {};
+}
+
 OwnershipResult OwnershipProposer::Decide(OwnershipState state) {
-  state.exited_vms = ListExitedVms(state.record, session_.gateway_name, is_vm_gone_);
+  state.exited_vms = ListExitedVms(state.record, session_.gateway_name, options_.is_vm_gone);
   if (session_.holder) std::erase(state.exited_vms, session_.holder->vm);
   if (generates_versions_) {
     session_.new_version = GenerateVersion(loop_, state.is_format_4 || state.record.attachments);

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 
 #include "io/event_loop.h"
@@ -18,9 +17,9 @@ namespace walbd {
 // the members report, applies writer/ownership_policy.h, and remembers the session's version.
 class OwnershipProposer final : public Attacher::Policy {
  public:
-  // `layout` and `members` belong to the writer, and outlive the proposer.
+  // `layout`, `members` and `options` belong to the writer, and outlive the proposer.
   OwnershipProposer(EventLoop& loop, const VolumeLayout& layout, const MemberSessions& members,
-                    DirectWriterOptions& options);
+                    const DirectWriterOptions& options);
 
   // Returns the decision of the last committed epoch, or the one that needed no epoch.
   const OwnershipDecision& GetDecision() const { return decision_; }
@@ -42,6 +41,7 @@ class OwnershipProposer final : public Attacher::Policy {
 
   uint64_t GetSessionId() const override { return session_.id; }
   bool MayForce() const override;
+  Status CheckRejections() const override;
   Result<Attacher::Plan> DecideFromProbes(bool has_quorum) override;
   Result<Attacher::Plan> DecideFromPromises(uint64_t last_session_id, uint64_t epoch) override;
   Status CheckRecord(const OwnershipRecord& record) override;
@@ -58,7 +58,7 @@ class OwnershipProposer final : public Attacher::Policy {
   EventLoop& loop_;
   const VolumeLayout& layout_;
   const MemberSessions& members_;
-  std::move_only_function<bool(const VmIdentity&)> is_vm_gone_;
+  const DirectWriterOptions& options_;
   OwnershipSession session_;
   bool generates_versions_;  // It writes or fences, and has no guest that must save a version.
   std::optional<uint64_t> previous_session_id_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/validation.h"
-#include "writer/block_merger.h"
+#include "protocol/block_ranges.h"
+#include "protocol/block_reader.h"
 
 namespace walbd {
 namespace {
@@ -69,54 +69,26 @@ uint64_t GetLowestBarrier(const SampleState& state, auto includes_member) {
       [&](size_t index) { return includes_member(index) ? ~state.last_seqs[index] : 0; });
 }
 
-struct ChunkRead {
-  ReadBlocksRequest request;
-  size_t pending_count = 0;
-  std::vector<BlockData> replies;  // Valid, and not examined yet.
-  Condition changed;
-};
-
-Task<> ReadFromSource(StoreClient& client, const Member& source, ChunkRead& read) {
-  ReadBlocksRequest request = read.request;
-  request.replica_id = source.replica_id;
-  auto reply = co_await client.Call(source.store, request, kRequestTimeout);
-  if (reply && IsValidBlockData(reply->data, request.ranges.front().count)) {
-    read.replies.push_back(std::move(reply->data));
-  }
-  --read.pending_count;
-  read.changed.NotifyAll();
-}
-
-// Asks the next source when one fails, or after kHedgeDelay.
 Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRange blocks,
                        Buffer output, std::vector<BlockRange>& holes) {
-  ChunkRead read{.request = {.min_commit_seq = sample.barrier_seq.value_or(0),
-                             .ranges = {blocks},
-                             .is_for_client = true},
-                 .changed = Condition(client.GetLoop())};
-  BlockMerger merger(std::move(output));
-  size_t reply_count = 0;
-  TaskGroup calls;
-  for (size_t next_index = 0; next_index < sample.sources.size() || read.pending_count > 0;) {
-    if (next_index < sample.sources.size()) {
-      ++read.pending_count;
-      calls.Spawn(ReadFromSource(client, sample.sources[next_index++], read));
-    }
-    if (read.pending_count > 0) co_await read.changed.Wait(kHedgeDelay);
-    for (const BlockData& data : std::exchange(read.replies, {})) {
-      merger.AddReply(data);
-      if (merger.GetMissingIndexes().empty()) {
-        merger.AppendHoles(blocks.first, holes);
-        co_return Status();
-      }
-      if (++reply_count == sample.sources.size()) {
-        co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
-                            blocks.first + merger.GetMissingIndexes().front());
-      }
-    }
+  const ReadBlocksRequest request{
+      .min_commit_seq = sample.barrier_seq.value_or(0), .ranges = {blocks}, .is_for_client = true};
+  const MemberCallTiming timing{.timeout = kRequestTimeout, .hedge_delay = kHedgeDelay};
+  std::vector<Member> sources = sample.sources;
+  const Result<BlockData> data = co_await ReadBlocksFromMembers(client, sources, request, timing,
+                                                                DamageReport::kFromAllVoters);
+  if (!data) {
+    co_return MakeError(ErrorCode::kUnavailable, "no replica served block {} at seq {}",
+                        blocks.first, request.min_commit_seq);
   }
-  co_return MakeError(ErrorCode::kUnavailable, "no replica served block {} at seq {}", blocks.first,
-                      read.request.min_commit_seq);
+  if (!data->damaged_indexes.empty()) {
+    co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
+                        blocks.first + data->damaged_indexes.front());
+  }
+  CopyIntactBlocks(*data, output);
+  for (const uint64_t block : ExpandRanges(ListHoles(request.ranges, *data)))
+    AppendBlock(holes, block);
+  co_return Status();
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "protocol/block_ranges.h"
+#include "protocol/block_reader.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -201,27 +202,23 @@ void ReadDispatcher::OnReply(MemberSession& member, Message& reply) {
 void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockData& data) {
   Read::Attempt& attempt = read.attempt;
   if (!IsValidBlockData(data, read.blocks.count)) return;
-  if (data.damaged_indexes.empty()) {
-    if (read.holes != nullptr) *read.holes = ListHoles({&read.blocks, 1}, data);
-    attempt.data = ExpandHoles(data);
-    return;
-  }
-  if (!attempt.merger) {
+  const auto accept = [&read](BlockData& intact_data) {
+    if (read.holes != nullptr) *read.holes = ListHoles({&read.blocks, 1}, intact_data);
+    read.attempt.data = ExpandHoles(intact_data);
+  };
+  if (data.damaged_indexes.empty()) return accept(data);
+  if (attempt.merged_data) {
+    *attempt.merged_data = MergeIntactBlocks(*attempt.merged_data, data);
+  } else {
     sent_cost_ -= read.GetCost();
     ScheduleDispatch();
-    attempt.merger = std::make_unique<BlockMerger>(
-        Buffer::AllocateZeroed(size_t{read.blocks.count} * kBlockSize));
+    data.payload.Compact();  // The read may wait indefinitely.
+    attempt.merged_data = std::make_unique<BlockData>(std::move(data));
   }
-  attempt.merger->AddReply(data);
-  const std::vector<uint32_t>& missing_indexes = attempt.merger->GetMissingIndexes();
+  const std::vector<uint32_t>& missing_indexes = attempt.merged_data->damaged_indexes;
   if (missing_indexes.empty()) {
     loop_.CountEvent("writer.read_merged");
-    if (read.holes != nullptr) {
-      read.holes->clear();
-      attempt.merger->AppendHoles(read.blocks.first, *read.holes);
-    }
-    attempt.data = BufferList{attempt.merger->GetOutput()};
-    return;
+    return accept(*attempt.merged_data);
   }
   attempt.damaged |= GetMask(member.GetIndex());
   const auto may_have_block = [&attempt](const auto& other) {

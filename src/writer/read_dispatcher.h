@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "io/event_loop.h"
-#include "writer/block_merger.h"
 #include "writer/bulk_window.h"
 #include "writer/member_session.h"
 #include "writer/third_copy_delay.h"
@@ -62,9 +61,9 @@ class ReadDispatcher {
       MemberMask asked = 0;     // Members that have yet to answer.
       MemberMask answered = 0;  // Members whose answer was unusable, in this pass.
       MemberMask confirmed = 0;
-      MemberMask damaged = 0;                // Members that reported damage.
-      std::unique_ptr<BlockMerger> merger;   // Of their replies.
-      std::optional<TimePoint> damage_time;  // When every voter had first reported damage.
+      MemberMask damaged = 0;                  // Members that reported damage.
+      std::unique_ptr<BlockData> merged_data;  // Of their replies.
+      std::optional<TimePoint> damage_time;    // When every voter had first reported damage.
       std::optional<Result<BufferList>> data;
       std::optional<BlockList> allocation;
     } attempt;
@@ -72,7 +71,7 @@ class ReadDispatcher {
     bool HasAnswer() const { return attempt.data || attempt.allocation; }
     // A read that has met damage may wait indefinitely, so it does not count against other reads.
     uint32_t GetCost() const {
-      if (attempt.merger) return 0;
+      if (attempt.merged_data) return 0;
       return kind == ReadKind::kData ? blocks.count : kAllocationReadCost;
     }
   };

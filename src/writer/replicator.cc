@@ -34,6 +34,8 @@ constexpr Duration kReleaseMarkDelay = 1s;
 Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
     : client_(client),
       loop_(client.GetLoop()),
+      on_attached_(std::exchange(options.on_attached, nullptr)),
+      on_stopped_(std::exchange(options.on_stopped, nullptr)),
       options_(std::move(options)),
       layout_(options_.layout),
       third_copy_delay_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
@@ -42,10 +44,7 @@ Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
       attacher_(loop_,
                 {.mode = options_.mode,
                  .owner_name = options_.owner_name,
-                 .ignores_minority_claims = options_.ignores_minority_claims,
-                 // The stop of a LeaveCommand would count as its completion.
-                 .has_clients = options_.mode != AttachMode::kMaintenance &&
-                                !(options_.command && options_.holder)},
+                 .ignores_minority_claims = options_.ignores_minority_claims},
                 layout_, members_, ownership_, *this),
       send_timer_(loop_, [this] { OnSendTimer(); }),
       marks_timer_(loop_, [this] { SendStaleMarks(); }) {
@@ -125,11 +124,11 @@ void Replicator::GiveUpVersion() {
 }
 
 void Replicator::OnAttached() {
-  if (options_.on_attached) std::exchange(options_.on_attached, nullptr)();
+  if (on_attached_) std::exchange(on_attached_, nullptr)();
 }
 
 void Replicator::OnStopped(Error error) {
-  if (options_.on_stopped) std::exchange(options_.on_stopped, nullptr)(std::move(error));
+  if (on_stopped_) std::exchange(on_stopped_, nullptr)(std::move(error));
 }
 
 void Replicator::OnLayoutRefreshNeeded() {

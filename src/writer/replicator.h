@@ -100,7 +100,9 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
 
   StoreClient& client_;
   EventLoop& loop_;
-  DirectWriterOptions options_;  // Only its callbacks are used after the constructor.
+  Callback<> on_attached_;
+  Callback<Error> on_stopped_;
+  const DirectWriterOptions options_;
   VolumeLayout layout_;
   LogWindow window_;
   LogMarks marks_;

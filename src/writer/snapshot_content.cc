@@ -6,7 +6,7 @@
 #include "base/checksum.h"
 #include "base/zero_check.h"
 #include "protocol/block_ranges.h"
-#include "writer/block_merger.h"
+#include "protocol/block_reader.h"
 
 namespace walbd {
 
@@ -29,7 +29,7 @@ Task<Result<BlockData>> SnapshotContent::ReadBlocks(std::vector<BlockRange> rang
   if (!data || !ancestors_.HasParent()) co_return data;
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   const Buffer content = Buffer::AllocateZeroed(blocks.size() * kBlockSize);
-  BlockMerger(content).AddReply(*data);
+  CopyIntactBlocks(*data, content);
   const BlockLocator locate_block = [&](uint64_t block) {
     return content.data() + (std::ranges::find(blocks, block) - blocks.begin()) * kBlockSize;
   };

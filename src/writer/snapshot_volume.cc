@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "io/concurrency.h"
-#include "writer/block_merger.h"
+#include "protocol/block_reader.h"
 #include "writer/snapshot_content.h"
 
 namespace walbd {
@@ -37,8 +37,11 @@ class SnapshotVolume final : public Writer {
  public:
   SnapshotVolume(StoreClient& client, WriterOptions options)
       : loop_(client.GetLoop()),
+        on_attached_(std::exchange(options.on_attached, nullptr)),
+        on_stopped_(std::exchange(options.on_stopped, nullptr)),
         options_(std::move(options)),
-        source_(client, options_.layout, options_.snapshot_id, options_.ancestor_access,
+        layout_(options_.layout),
+        source_(client, layout_, options_.snapshot_id, options_.ancestor_access,
                 std::bind_front(&SnapshotVolume::HandleFailure, this)) {
     const SnapshotRecord* snapshot = GetSnapshots().FindById(options_.snapshot_id);
     size_bytes_ = snapshot != nullptr ? snapshot->size_bytes : 0;
@@ -67,10 +70,10 @@ class SnapshotVolume final : public Writer {
     tasks_.Spawn(RunList(base_snapshot_id, offset, size, std::move(done)));
   }
 
-  const VolumeLayout& GetLayout() const override { return options_.layout; }
+  const VolumeLayout& GetLayout() const override { return layout_; }
   void UpdateLayout(const VolumeLayout& layout) override {
-    if (!layout.Supersedes(options_.layout)) return;
-    options_.layout = layout;
+    if (!layout.Supersedes(layout_)) return;
+    layout_ = layout;
     source_.SetMembers(layout.members);
     CheckSnapshotExists();
   }
@@ -86,12 +89,12 @@ class SnapshotVolume final : public Writer {
   void ReportActivity(const VolumeActivity& /*activity*/) override {}
 
  private:
-  const SnapshotSettings& GetSnapshots() const { return options_.layout.settings.snapshots; }
+  const SnapshotSettings& GetSnapshots() const { return layout_.settings.snapshots; }
 
   void CheckSnapshotExists() {
     if (GetSnapshots().HasId(options_.snapshot_id)) return;
     Stop({ErrorCode::kNotFound, fmt::format("snapshot {:016x} of volume {} was deleted",
-                                            options_.snapshot_id, options_.layout.name)});
+                                            options_.snapshot_id, layout_.name)});
   }
   void Stop(Error error) {
     if (stop_error_) return;
@@ -99,9 +102,9 @@ class SnapshotVolume final : public Writer {
     state_timer_.Defer();
   }
   void ReportState() {
-    if (!stop_error_) return options_.on_attached();
+    if (!stop_error_) return on_attached_();
     tasks_.CancelAll();
-    options_.on_stopped(Error(*stop_error_));
+    on_stopped_(Error(*stop_error_));
   }
 
   Task<Status> HandleFailure(SnapshotSource::Failure failure) {
@@ -128,7 +131,7 @@ class SnapshotVolume final : public Writer {
         1, {first_block, static_cast<uint32_t>(output.size() / kBlockSize)});
     const Result<BlockData> data = co_await source_.ReadBlocks(std::move(ranges), priority);
     if (data) {
-      BlockMerger(std::move(output)).AddReply(*data);
+      CopyIntactBlocks(*data, output);
     } else {
       status = std::unexpected(data.error());
     }
@@ -162,7 +165,10 @@ class SnapshotVolume final : public Writer {
   }
 
   EventLoop& loop_;
-  WriterOptions options_;
+  Callback<> on_attached_;
+  Callback<Error> on_stopped_;
+  const WriterOptions options_;
+  VolumeLayout layout_;
   uint64_t size_bytes_ = 0;
   SnapshotContent source_;
   std::string last_error_message_ = "none";

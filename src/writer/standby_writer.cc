@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "writer/block_merger.h"
+#include "protocol/block_reader.h"
 
 namespace walbd {
 namespace {
@@ -16,9 +16,11 @@ constexpr Duration kStandbyPollInterval = 1s;
 StandbyWriter::StandbyWriter(StoreClient& client, WriterOptions options)
     : client_(client),
       loop_(client.GetLoop()),
+      on_attached_(std::exchange(options.on_attached, nullptr)),
+      on_stopped_(std::exchange(options.on_stopped, nullptr)),
       options_(std::move(options)),
       layout_(options_.layout),
-      attached_timer_(loop_, [this] { std::exchange(options_.on_attached, nullptr)(); }),
+      attached_timer_(loop_, [this] { std::exchange(on_attached_, nullptr)(); }),
       update_timer_(loop_, [this] { OnUpdateTimer(); }) {}
 
 void StandbyWriter::UpdateLayout(const VolumeLayout& layout) {
@@ -125,12 +127,12 @@ void StandbyWriter::BecomeOwner() {
 }
 
 void StandbyWriter::ReportAttached() {
-  if (options_.on_attached) attached_timer_.Defer();
+  if (on_attached_) attached_timer_.Defer();
 }
 
 void StandbyWriter::SuppressCallbacks() {
-  options_.on_attached = nullptr;
-  options_.on_stopped = nullptr;
+  on_attached_ = nullptr;
+  on_stopped_ = nullptr;
   attached_timer_.Stop();
 }
 
@@ -144,7 +146,7 @@ void StandbyWriter::Close() {
 }
 
 void StandbyWriter::Stop(Error error, RefusalReason reason) {
-  Callback<Error> on_stopped = std::move(options_.on_stopped);
+  Callback<Error> on_stopped = std::move(on_stopped_);
   refusal_reason_ = reason;
   Close();
   if (on_stopped) on_stopped(std::move(error));

@@ -54,6 +54,7 @@ class StandbyWriter : public Writer {
   virtual void OnSessionAttached() = 0;
   virtual void OnSessionStopped(Error error) = 0;
 
+  const WriterOptions& GetOptions() const { return options_; }
   bool IsInStandby() const { return state_ == State::kStandby; }
   bool IsOwner() const { return state_ == State::kOwner; }
   bool HasWaitingWrites() const { return !waiting_writes_.empty(); }
@@ -76,7 +77,6 @@ class StandbyWriter : public Writer {
 
   StoreClient& client_;
   EventLoop& loop_;
-  WriterOptions options_;  // Its `layout` is the first one.
 
  private:
   enum class State : uint8_t { kStandby, kAttaching, kOwner, kClosed };
@@ -106,6 +106,9 @@ class StandbyWriter : public Writer {
   Task<> CheckForUndoneResize();
   Task<> SampleSize();
 
+  Callback<> on_attached_;
+  Callback<Error> on_stopped_;
+  const WriterOptions options_;
   VolumeLayout layout_;
   State state_ = State::kAttaching;
   RefusalReason refusal_reason_ = RefusalReason::kNone;

@@ -167,7 +167,7 @@ class ByteWriter final : public DirectWriter {
 
  private:
   DirectWriterOptions ObserveLayout(DirectWriterOptions options) {
-    options.on_layout_changed = [this, notify = std::move(options.on_layout_changed)]() mutable {
+    options.on_layout_changed = [this, notify = std::move(options.on_layout_changed)] {
       UpdateOverlay();
       if (notify) notify();
     };
@@ -296,9 +296,9 @@ std::unique_ptr<DirectWriter> DirectWriter::Create(StoreClient& client,
   return std::make_unique<ByteWriter>(client, std::move(options));
 }
 
-std::vector<VmIdentity> ListExitedVms(
-    const OwnershipRecord& record, const std::string& gateway_name,
-    std::move_only_function<bool(const VmIdentity&)>& is_vm_gone) {
+std::vector<VmIdentity> ListExitedVms(const OwnershipRecord& record,
+                                      const std::string& gateway_name,
+                                      const VmExitPredicate& is_vm_gone) {
   std::vector<VmIdentity> exited_vms;
   if (!is_vm_gone) return exited_vms;
   for (const Holder& holder : record.ListHolders()) {

@@ -17,9 +17,12 @@
 
 namespace walbd {
 
-// The callbacks run from the event loop. on_attached and on_stopped may destroy the writer.
+using VmExitPredicate = std::move_only_function<bool(const VmIdentity&) const>;
+
+// A writer never changes its options. The callbacks run from the event loop. on_attached and
+// on_stopped run at most once, and may destroy the writer, which therefore moves them out.
 struct WriterOptions {
-  VolumeLayout layout;  // Valid.
+  VolumeLayout layout;  // Valid. See Writer::GetLayout for the current one.
   AttachMode mode = AttachMode::kClient;
   std::string owner_name;  // The gateway's name. It is shown to other sessions that are refused.
   // The VM or the named attachment that this session serves. Absent for a plain client. The attach
@@ -56,25 +59,25 @@ struct WriterOptions {
   //
   // The writer saves the volume's version before it serves the guest's first read, and a new
   // version before it commits it. So the saved state is current whenever the gateway crashes.
-  std::move_only_function<void(const GuestState&, Callback<Status> done)> save_guest;
+  std::move_only_function<void(const GuestState&, Callback<Status> done) const> save_guest;
   // Optional. Whether there is proof that a VM which the record names with this session's
   // `owner_name` has exited. The session then removes that holder.
-  std::move_only_function<bool(const VmIdentity&)> is_vm_gone;
+  VmExitPredicate is_vm_gone;
   // Optional. Members do not know their replicas, so the layout may be outdated or the volume
   // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
-  std::move_only_function<void()> on_layout_refresh_needed;
+  std::move_only_function<void() const> on_layout_refresh_needed;
   // Optional. GetLayout has changed. It may also run inside UpdateLayout.
-  std::move_only_function<void()> on_layout_changed;
+  std::move_only_function<void() const> on_layout_changed;
   // Optional. Whether no client of the session may write. At a handover's destination, such a plain
   // session stops when another session starts to write.
-  std::move_only_function<bool()> has_only_readers;
+  std::move_only_function<bool() const> has_only_readers;
   // Optional. Whether an outstanding write is from a connection that its client has closed. The
   // write may still wait above the writer, for a rate limit.
-  std::move_only_function<bool()> has_abandoned_request;
+  std::move_only_function<bool() const> has_abandoned_request;
   // Optional, as a pair. The network can delay a close. Once poll_client_probes returns true,
   // has_abandoned_request and all later writes reflect every close before start_client_probes.
-  std::move_only_function<void()> start_client_probes;
-  std::move_only_function<bool()> poll_client_probes;
+  std::move_only_function<void() const> start_client_probes;
+  std::move_only_function<bool() const> poll_client_probes;
 };
 
 // One session of a volume: orders its writes, replicates them and serves its reads. It attaches
