@@ -89,7 +89,7 @@ class Placer {
   void RecordStall(uint64_t store_id, uint64_t volume_id, TimePoint now) {
     stall_times_[{store_id, volume_id}] = now;
   }
-  // A store of release 0.2 has limits that its statistics do not show.
+  // A store may have limits that its statistics do not show.
   // One that has refused a size is not offered that size or a larger one.
   void RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now);
   // Keeps the recent stalls, and refusals of the stores whose reservations have not shrunk since

@@ -74,7 +74,7 @@ struct SetLayoutRequest {
   // marked for resync refuses the request with kConflict.
   bool clear_suspect = false;
   // A size to reserve for the successor of `layout`, until a later layout or a restart. Zero ends
-  // that reservation. It fails with kNoSpace. Release 0.2 ignores it.
+  // that reservation. It fails with kNoSpace.
   std::optional<uint64_t> next_size_bytes;
 
   static void VisitFields(auto& self, auto& visit) {
@@ -136,7 +136,7 @@ struct GetStatusReply {
 struct GetStatusRequest {
   using Reply = GetStatusReply;
   std::optional<std::vector<uint64_t>> replica_ids;  // Absent for every replica.
-  // If present, the store may omit the replicas of other volumes. Release 0.2 does not.
+  // If present, the store may omit the replicas of other volumes.
   std::optional<uint64_t> volume_id;
   // The store may omit the replicas for which ReplicaStatus::IsFaulty is false.
   bool lists_only_faulty = false;
@@ -235,11 +235,11 @@ struct HashBlocksReply {
   }
 };
 
-// Without ranges, it fails if the replica's device fails every read. Release 0.2 does not check.
+// Without ranges, it fails if the replica's device fails every read.
 struct HashBlocksRequest : ReadBlocksRequest {
   using Reply = HashBlocksReply;
   // Empty, or the sender's copy of the only block in `ranges`. If that block is damaged and the
-  // copy matches its stored salted hash, the reply has the copy's hash. Release 0.2 ignores it.
+  // copy matches its stored salted hash, the reply has the copy's hash.
   std::vector<uint8_t> candidate_block;
   uint64_t snapshot_id = 0;  // If it is not 0, the blocks are that snapshot's.
 

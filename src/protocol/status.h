@@ -60,7 +60,6 @@ struct StoreStatistics {
   uint64_t throttle_delay_ns = 0;
   uint64_t flusher_busy_ns = 0;  // Time during which block-region writes were in flight.
   uint64_t checksum_error_count = 0;
-  // Release 0.2 reports none of the following.
   uint32_t format_version = 0;
   uint64_t replica_count = 0;
   uint64_t max_replica_count = 0;
@@ -129,10 +128,10 @@ struct ReplicaStatus {
   bool is_resyncing = false;         // Marked for resync, even if `state` is kSuspect.
   OwnershipRecord ownership;         // The last record that the replica has saved.
   uint64_t deletion_generation = 0;  // Of a PrepareDeletionRequest that is in effect, or 0.
-  // Of its layout, and with SetLayoutRequest::next_size_bytes. Release 0.2 reports neither.
+  // Of its layout, and with SetLayoutRequest::next_size_bytes.
   uint64_t size_bytes = 0;
   uint64_t reserved_size_bytes = 0;
-  uint64_t allocated_bytes = 0;  // In its extents. Release 0.2 does not report it.
+  uint64_t allocated_bytes = 0;  // In its extents.
   // It has committed entries that conflict with the volume's log. `state` is then kSuspect.
   bool is_diverged = false;
   // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
