@@ -10,6 +10,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [What other journaling stores do, and what we took from them](other-journaling-stores.md)
 - [The baseline](baseline.md)
 - [The roofline of a write](roofline.md)
+- [The rare cases of each promise](promise-edge-cases.md)
 
 ## Store
 
@@ -115,6 +116,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Scaling with real data and load](scaling-with-data.md)
 - [The load generator](load-generator.md)
+- [The method of each benchmark row](benchmark-rows.md)
 
 ## Earlier measurements
 

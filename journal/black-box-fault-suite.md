@@ -70,3 +70,24 @@ less strict than it had to be, and one of those hid a fault of the engine.
 | b3120bd | A node may exit on an injected write or sync failure. | The exit of a serving node. | Only a process that has not become ready may exit. |
 | 2a73d1a | A file system is not filled while its store is formatted. | Nothing covered that case any more. | `test_disk_damage.py` has a test for it. |
 | 921fe87 | The kernel's cached size of an erased FUSE file is refreshed. | Nothing: the fault was the test's. | None. |
+
+## Overlapping faults on release 0.1
+
+`check_deployment.py` records NBD and vhost-user clients during faults,
+while it grows, limits and hands over their volumes and drains nodes. It then requires that every
+waiting request ends, checks the record, and compares the three replicas. The clusters have TLS,
+three etcd members, two controllers and two gateways, and the volumes start at 24 MiB.
+
+```
+/usr/bin/python3 -m pytest tests/cluster/test_overlapping_faults.py -s --soak-seconds 300
+```
+
+| Release 0.1 | Requests | Faults | Violations |
+|---|--:|--:|--:|
+| One machine, 8 runs of 300 s | 26.9 million | 1,925 | 0 |
+| Eight machines, one run of 311 s | 4.1 million | 24 | 0 |
+
+Both rows include power cuts, pauses, one-way and two-way partitions, and slow and lost disks.
+One machine adds old disks, bit flips, failed syncs, full file systems and restored etcd backups.
+Eight machines add packet loss, and the loss of a machine with a node and the first etcd member.
+Every run ended with three identical replicas of each volume.

@@ -86,3 +86,38 @@ of 20 ms, so that I/O threads preempt them, gained nothing: 54, 62 and 87 ms aga
 
 A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
 [scale.md](measurements/fleet.md) has the current figures.
+
+## The keys of release 0.4, and when they are written
+
+All keys are under `/walbd/`. Records are JSON objects with a `version` field; a newer version is
+refused, and unknown fields are ignored.
+
+| Key | Value | Written |
+|---|---|---|
+| `cluster` | the cluster id; its `version` is the format version | once, and at the format upgrade |
+| `access-policies/USER/CHECKSUM` | empty: the user has the access policy with this checksum | once per user and policy |
+| `certificates/issued/ID`, `certificates/revoked/ID`, `certificates/replaced/OLD/NEW` | empty: the certificate list | by the `cluster` commands, and by the stores after a loss |
+| `gateway-reports/NAME` | the certificate that the gateway runs with, and a digest of its copy of that list | at start, and when the list grows |
+| `gateway-conflicts/NAME` | for `status`: the error of a running gateway whose name another one has taken, under its lease | while both run |
+| `audit/ID` | a line of the audit log | by commands |
+| `elected-controller` | the leader's name, under a 5 s lease | at an election |
+| `leader` | a constant that keeps controllers of earlier releases from leading | at the format upgrade |
+| `controllers/NAME` | `release` and `max_format_version`, which the records of nodes and gateways have too; the address of its API | at start |
+| `replacement-delays` | for `status`: lines of `NODE MINUTES` until a down node's replicas are replaced, under the leader's lease | when a figure changes |
+| `catalog/nodes/NAME` | rack, and each store's id, address, capacity, format version, boot count and failure | at start, and when a store fails or switches |
+| `gateways/NAME` | NBD addresses and the vhost-user directory; its waiting and read-only VMs, and its stalled volumes | at start, and when one of those lists changes |
+| `catalog/live-nodes/NAME`, `live-gateways/NAME`, `live-controllers/NAME` | under a 10 s lease; empty, but a gateway's identifies its process | at start |
+| `catalog/node-modes/draining/NAME`, `catalog/node-modes/maintenance/NAME` | `unforced` or empty; the remaining seconds, under a lease that long | by the `node` commands; the second also by the leader, every 5 minutes |
+| `creation-lock` | Empty, under a lease of 3 s | by `volume create`, unless three nodes have room for 16 such volumes. Concurrent creations then take turns |
+| `catalog/node-modes/draining/stores/ID` | `unforced` or empty | by `node drain --store` |
+| `catalog/volumes/H/NAME` | id, size, generation, members, settings, signature, state, the move in progress, and the generation and the listed replicas of forced recoveries. `H` is the last hexadecimal digit of the name's CRC32C | by compare-and-swap |
+| `progress/NODE` | boot count and durable journal position of each store and of each of its shards, and the node's claim to it | at start, at clean stop, and each second while a journal moves |
+| `publishers/STORE_ID` | the store's holder, whose `progress` key has it | by compare-and-swap, before the store opens |
+| `current-epoch`, `epochs/ID` | the catalog epoch, in hexadecimal: id, number, the last confirmation's number, and the count and a digest of the nodes; empty, for each epoch | at a forced recovery, a change of the set of nodes, and a confirmation |
+| `catalog/unconfirmed`, and below it `epochs/ID` and `gateways/NAME` | empty; an epoch that a store or that gateway has seen and etcd lacks | by those processes and `catalog restore`; removed by the confirmation |
+| `catalog/pending-deletions/VOLUME_ID` | `NAME VOLUME_ID GENERATION SEQ` of a pending deletion | with the tombstone; removed when two nodes have saved it |
+| `voided-tombstones/VOLUME_ID` | empty or `accepted`: the volume was used after its deletion, so the stores' tombstones do not count | when such a volume is found |
+| `tombstones/VOLUME_ID` | `NAME GENERATION` of a deleted volume: no replica with a later layout is deleted. A tombstone that etcd had lost also has ` LAST_SEQ`: no replica with a longer log is deleted. Releases 0.1 and 0.2 write only the name | at deletion; removed after at least 24 hours, when every registered store has answered that it has no replica of the volume, unless it is a store's latest or a deletion is pending |
+
+A name has 1 to 128 letters, digits, `.`, `_` or `-`, and starts with a letter or a digit. Node names
+and controller names must be unique. Run etcd with auto-compaction.

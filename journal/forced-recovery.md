@@ -47,3 +47,33 @@ The first checker was too strict in three ways, each found within 2,600 seeds:
 
 A restore that ends between two lease renewals, within 3.3 s, still goes unnoticed by an idle node, whose
 published progress then stays old until its next write. Noticing it would take a read at each renewal.
+
+## The rules in release 0.4
+
+`volume force-recover` keeps one replica, the *survivor*, and copies two new ones from it. It refuses a
+volume that recovers by itself. A resync on a full store does not, and neither does a volume with one replica missing and damaged blocks on both others.
+It asks every store, and uses the newest layout that any replica has.
+
+1. The survivor is the member with the highest log among those that answer and have a complete copy.
+   It may be suspect, but never in the middle of a resync. Among equal logs, it has the fewest deferred blocks, then the fewest damaged ones.
+   If a second member could serve, the command reads every allocated block of both, before and after the confirmation.
+   If the other has or could get the same log, and the survivor lacks a block that it has, the command refuses until the read errors end or the operator stops one of the two nodes.
+2. A former member is chosen instead if there is none, or if it has a higher log and the members have committed
+   nothing under a later layout, as after a recovery that failed. Former members stay on their disks until the volume is healthy.
+3. The command states the survivor's damaged blocks, and the log of each discarded copy that answers. A complete replica that it does not list is kept.
+4. Half-copied replicas are deleted, which makes room for the new ones. If that is not enough and the survivor is current and
+   undamaged, suspect replicas are deleted too, and the command says so.
+5. The generation rises to the Unix time in milliseconds, and by at least 1,000, so that it exceeds every layout of the discarded
+   replicas. Run the command on a machine whose clock is right. Before format version 3, it rises by 1,000.
+
+Nothing can fence two replicas that do not answer, and a client that reaches them could keep writing. So even if their nodes are
+stopped or their stores have failed, the command needs `--client-stopped`: your statement that the volume's client is
+stopped or that its host is powered off. So does a volume without a quorum while any two nodes do not answer, because etcd may have been restored
+from before its replicas moved there. A member whose address no node has registered counts as one that does not answer.
+The command refuses while the catalog is unconfirmed.
+
+`--from` names the survivor, by its replica id or its node. If that is a kept or a diverged replica, the volume may have a
+quorum, but no client, and the command needs `--client-stopped`.
+
+Stop the volume's VM first. The recovery ends every attachment and draws a new version, so no running or
+saved guest gets the volume back, unless etcd is restored from before the recovery. Create its named attachments again.

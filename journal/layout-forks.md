@@ -68,3 +68,24 @@ The final rules hold for six layouts with two restores and a lost disk (44 milli
 (76 million). The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
 and the three commands above. Reading the code showed two faults there. `catalog rebuild` counted a conflicting replica toward
 its quorum, which lost a write. And a replica that alone had grown for an undone resize never finished a resync.
+
+## When etcd fails, in release 0.4
+
+| Event | Effect |
+|---|---|
+| A member is down, has no leader or is shutting down | Reads and lease requests move to the next member. A transaction does so if no member has processed it. After a lost reply, a change of a volume is repeated as a compare-and-swap. |
+| The controller's watch breaks, or its history is compacted | The controller reads the catalog again, all at one revision. |
+| `database space exceeded` | Attaching and `status` still work. Nothing can be changed, and no node or controller can start. Run `etcdctl defrag` on each member, then `etcdctl alarm disarm`. |
+| The data is lost, or restored from a snapshot | Running nodes and gateways write their records and progress again. The catalog may be unconfirmed. `catalog restore` or `catalog rebuild` restores the volumes. |
+
+A restored record may be older than its replicas' layout, until the controller rewrites it.
+So a layout changes only once a quorum has it on disk, and no replica that answers has a newer or a
+conflicting one. For a joint layout that is a quorum of both the old and the new voters.
+`volume resize`, `set`, `handover` and `takeover` wait up to 10 s for this, and otherwise change nothing.
+
+A change that had reached no quorum at the restore takes effect if a replica or a gateway still delivers
+it. If the volume was changed meanwhile, two layouts have one generation, and a replica refuses writers
+that have the other. The controller then writes the next generation, with the record's settings and the
+larger size. Grants and a handover come from the layout that a quorum has; without one, only the grants
+that all layouts have remain. No acknowledged write is lost. A session that alone knows an undone `resize` closes its
+connections once a quorum has a smaller layout of that generation or a later one, and its clients reconnect at the real size.

@@ -99,3 +99,44 @@ stall on the loaded machine was 193 ms. That is more moves than the threshold ne
 starts at zero, so a volume whose three replicas have all moved looks idle for some minutes. The client limited the rate, which did not change.
 
 Not done: `fstrim` on a full store ([open](bugs/overcommit_full.md)).
+
+## The rules in release 0.4
+
+### Placement
+
+Replicas go to stores of their volume's class, on distinct nodes, then to distinct racks, then to the stores with the smallest reserved
+fraction. A store counts as up to 4% fuller according to the blocks that it has read and written in the
+last minutes. Draining nodes get no new volumes, and nodes in maintenance are avoided. A replacement
+prefers the nodes with the fewest repairs, so a lost node is rebuilt by many at once, and uses a
+draining node only if no other has room. A store whose writes wait for space is chosen last of all.
+
+A volume reserves its full size on each store, when it is created and when it grows. If that does not
+fit, `create` and `resize` fail and state how much does. `resize` reserves the space before it records the size. If it is
+interrupted in between, that reservation lasts until the volume's next change or the node's restart.
+
+A copy of a replica also needs the reservation of its snapshots. It goes to an overcommitted store only if its data leaves 5% of the store free. New volumes and moves count a
+suspect replica at its full size, which `force-recover` needs if that replica is the survivor.
+
+### Moves
+
+A move replaces an intact replica, with the same steps. The record names the replica and the reason.
+
+| Reason | Condition |
+|---|---|
+| `drain` | Its node or its store is draining. |
+| `class` | Its store is not of its volume's device class. |
+| `separate` | It shares a node with another replica of its volume, or a rack while a rack without one has room. |
+| `balance` | A store's reserved fraction is more than 5% of its class's mean away from that mean. Moves continue until all stores are within 2%, or no move leaves its target at most as full as its source. None adds a shared rack. |
+| `balance` | An overcommitted store is more than 60% allocated, and another would stay 10 points below it after taking a replica. The replica with the most data goes first. These moves do not wait for the 60 s below, and no other balancing move brings a store into that state. |
+| `balance` | A store's volumes keep it more than half busy, and their blocks per second are 25% above its class's mean. Both are averages over five minutes. The replica with the most load for its data goes first, to a store that stays 12% below that load. |
+| `manual` | `volume move`, or a resize that needs a larger store. |
+
+A move starts only from three current replicas, and the old one leaves only while its successor is
+current. The volume's health stays `ok`. An attached writer attaches again at each of the three layout
+changes, which delays its requests by a few round trips and journal writes. If another replica is lost
+meanwhile, the learner replaces that one instead.
+
+Moves have their own limit, 4 a node, and start only on nodes that take part in no repair. Separation
+and balancing wait for 60 s without a change of nodes, an outage, a maintenance, a replacement of a lost
+replica, or a change of over 1% in the number of volumes between surveys. Such changes delay them by at most 5 minutes in a row. Such a replacement also
+cancels the balancing moves that are still copying.

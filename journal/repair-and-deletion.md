@@ -84,3 +84,116 @@ would take copy-on-write extents and spare space for every difference, which is 
 
 The store, not the request, selects the replica to reuse. The first design named the suspect member, and
 a seeded learner that was then dropped, or rolled back to its old id, would have held the space for good.
+
+## The rules in release 0.4
+
+### Volume states
+
+| State | Attachable | If the command is interrupted |
+|---|---|---|
+| `creating` | no | The next `create` of the name takes over after 3 s. The controller removes it after 60 s. Both check the record first, and activate the volume instead if a replica has been used. |
+| `active` | yes | |
+| `deleting` | no | The next `delete` finishes it, or the controller after 60 s. |
+| `recovering` | no | Run `force-recover` again. If the new replicas already form a quorum, it only activates the volume. |
+
+### Deletion
+
+Any record may be from a backup, so `delete`, `import`, `create` and the controller check a record against the stores
+before they remove it:
+
+| The stores show | Result |
+|---|---|
+| A replica with a later layout, or a used replica of a `creating` record | The record is rewritten from it and becomes `active`. A command starts again with that record. |
+| A quorum of its members with no other layout | The record is current. |
+| No such quorum | Every store is asked for the volume id. If stores of two nodes do not answer, only `delete --ignore-unreachable` goes on. |
+
+A deletion then has two phases. First the replicas durably refuse writers, which each declines while a client or a VM
+has it. If a quorum is left for that client, the next generation cancels the deletion, and nothing was removed. Otherwise the
+tombstone is written and copied to stores, and the replicas are deleted. Below format version 3, the first phase deletes the replicas
+that agree, so a canceled deletion can cost replicas.
+
+### Repair
+
+| Condition | Action |
+|---|---|
+| A detached volume has a lagging replica, an uncommitted tail or an uncommitted layout | A maintenance writer attaches until the replicas are current. It yields to any client. |
+| A replica has diverged | It is kept until its node is drained. |
+| A replica is suspect or missing, or its store has failed or is no longer listed by any node | It is replaced at once. |
+| A store has not answered for 10 minutes, not counting a maintenance | Its replicas are replaced. Those of a draining node are replaced at once. |
+| More than two nodes, and more than a fifth of all, do not answer | That timeout is six times as long, and restarts whenever a node returns. |
+| A store fails again, and a replica has been behind for 10 minutes more than it has been current | That replica is unreliable, and is replaced. |
+| A replica has been too slow for 10 minutes | It is replaced on another node. |
+| A `detach` was interrupted, or a handover has ended and its destination VM has the volume or is gone | The grants are settled. |
+| A store answers at a new address, and its node has a lease | The layouts are updated. |
+| A replica has a newer layout than etcd, and the record lists it, a writer has used that layout, or the volume is unavailable. It is not one that a forced recovery has discarded | The record is rewritten from it, and keeps its name. |
+| A replica has another layout of the record's generation, or is a learner of an undone layout | The record gets the next generation. Such a learner is then deleted. |
+| A replica has an earlier layout with a larger size, and so refuses the record's | The record gets that size. If a quorum has the smaller one and lacks the space, the replica is replaced. |
+| A replica refuses writers for a deletion that etcd has lost | The record gets the next generation. |
+| A replica's volume has a tombstone | It is deleted. If one has a later generation than the tombstone, or a later write or a client after etcd had lost the tombstone, all are kept and the tombstone is removed. |
+| A replica's volume has neither a record nor a tombstone | It is kept. |
+
+A replacement adds a learner, waits until it is current, commits a joint layout, commits the new
+voters, and then deletes the old replica. It needs a quorum, and a store with room for the whole
+volume on a node that holds neither of the other two replicas. It uses the old replica's node when no
+other is as suitable; the old replica keeps its data until the end, and a suspect one reserves only the
+space that this data takes. If no store has room even so, and the other two replicas are current and
+undamaged, the learner takes over the suspect replica's blocks and overwrites only those that differ.
+Under the same conditions, a former member that holds the space is deleted.
+Otherwise the volume stays degraded and the controller logs why. A learner is dropped if it does
+not answer for 30 s, or if the voter that it was to replace returns and is not unreliable. If the new replica fails during the joint
+layout and the old one is in a better condition, they swap roles, and the new one leaves once that layout
+has committed. A store that refuses a learner for lack of space is not asked again for 5 minutes, unless it
+frees a reservation.
+
+A node takes part in at most 8 repairs at once, and the volumes with the fewest current replicas go
+first. A repair that makes no progress for 60 s gives way to others, and failed repairs take turns. Its learner is then dropped if a quorum is current and
+undamaged and another node has room, unless it is queued behind another resync.
+
+The controller surveys every store each second. Above 1,000 volumes it waits one second per 1,000
+volumes, or per 20,000 during the 15 s after a node registers or loses its lease. It also surveys
+when a store's timeout expires. Above 16,000 volumes it asks every store for its faulty replicas each 8 s in between, and surveys when
+the answer changes.
+
+### Slow replicas
+
+A replica that is too slow for its volume's write rate is replaced when
+its overruns span `node_down_timeout_seconds`. A resync that is merely long has no overruns. The
+replacement takes a repair slot, and starts only if:
+
+- the other two replicas are current, and the replica's node is not in maintenance;
+- another node answers, has room, and is not slow, full, draining or in maintenance;
+- at most two nodes, or a fifth of all, have a replica that is too slow or had one past the timeout in
+  the last hour. More indicate an overload, which copying would raise.
+
+On a draining node, neither the timeout nor the last condition applies. A learner that is too slow is
+dropped after the same timeout, under the last two conditions.
+
+A node is *slow* for 24 hours after it last had a replica past the timeout, or until that store is
+formatted or removed. Balancing and separation move nothing to it, and repairs and drains prefer other
+nodes whose racks are as suitable. Its replicas that keep up stay, and it still gets new volumes.
+A new leader does not know the slow nodes, and a node's restart clears its overruns.
+
+### Flapping nodes
+
+From its first outage on, a replica has a *deficit*: the time for which it has not been current, less the time for which it has. It is *unreliable* once
+the deficit reaches `node_down_timeout_seconds` in a further outage. Its replacement starts while it is unreachable, like that of a lost replica, and continues
+if it returns, unless it stays current until the deficit is zero. For an hour afterwards, or six timeouts, placement treats its node as slow.
+
+- One outage, however long the resync after it, makes no replica unreliable.
+- A maintenance or a mass outage clears the deficits. So does a change of the leader.
+- While more than two nodes, and more than a fifth of all, are flapping, the timeout is six times as long.
+
+### Limits
+
+- Balancing never moves a replica to another class. It assumes that the stores of a class are equally fast, and that all blocks cost the same.
+- Data moves off a filling store only to one that can reserve the volume's size, and not during a rebuild. Writes that are faster than the copies can still fill the store.
+- `status` samples up to 256 volumes again if their layout is changing, for at least 250 ms. A change
+  that takes longer shows as `degraded`.
+- A drain copies at most `max_moves_per_node` replicas at a time, however large the cluster is.
+- While a learner is built in a suspect replica's blocks, `force-recover` cannot use that copy.
+- If no layout of a conflicting generation has a quorum, the volume can be unavailable
+  until its other members answer, or until `force-recover` (known issue).
+- If etcd and the leader both restart, a maintenance lasts up to 5 minutes longer, plus their outage.
+- Outage timers and the age of tombstones start again with each new leader.
+- A replica that reappears on an old disk image after its tombstone was trimmed is kept, until
+  `catalog rebuild` gives it a record that can be deleted.

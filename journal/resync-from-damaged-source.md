@@ -34,3 +34,29 @@ damaged on both remaining voters and the third is unreachable, until a client ov
 Time is the price that P6 allows, and data is not.
 
 From format version 3 on, a voter usually [defers such a block](bugs/known31_resync_waits.md), so that only reads of it and a replacement wait.
+
+## The rules in release 0.4
+
+A block that fails its checksum is read from another member and rewritten from a peer. The
+scrub finds damage in blocks that nobody reads. A resync whose source has a damaged block
+reads that block from the other replica. If no peer supplies the block, the target sends its own copy to those that have it damaged.
+The first row that applies decides:
+
+| Condition | The target |
+|---|---|
+| The copy matches a peer's salted hash, or a peer deferred the block no later than the target's base | Keeps its copy |
+| Every voter has the block damaged, or has no copy. The own copy is intact, and no peer's checksum differs from it | Keeps it as doubtful, or waits for format version 4. A learner waits while a voter has such a copy |
+| Every voter has the block damaged, or has no copy | Stores it as damaged, or as deferred if it already is or a peer has a read error. It waits instead while its own copy is unreadable. A learner also waits while a voter's copy is unreadable, or if one voter has deferred the block and another has no copy |
+| A peer's checksum differs from the copy's | **Defers** it: stores it as damaged, with a mark that it is unchanged since the present commit position |
+| Otherwise | Waits for the missing voter |
+
+That voter must keep its intact copy. So a learner never defers, and no voter does in a joint layout or beside a learner that has data.
+Writers pass the position of a deferral to every member, which commits its log up to there before it truncates any entry.
+None of these waits has a timeout. A write or discard of the block ends them.
+
+A replica journals the regions in which it knows of damaged or deferred blocks. After a restart it reads those regions, and repairs what is
+still damaged. Until it has read them it reports at least one damaged block, so neither `status` nor `node safe-to-stop` counts it as intact.
+A replica of format version 3 has no such record, and searches its checksums for deferred blocks if its volume has ever had one.
+
+A replica from before format version 4 [compares its holes](bugs/lost_page_write_before_switch.md) with its peers' once, and serves a
+block only after that.

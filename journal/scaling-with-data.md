@@ -7,7 +7,7 @@ long before the 12th node's.
 ## Method
 
 Commit eb3c8478 on VMs of two cores, with one host for three nodes, and racks of three nodes. Each node has 200 replicas of 8 MiB, all written, in a
-file on ext4 with a journal of 512 MiB. The load is the fleet load from [`bench/phases`](../docs/benchmarking.md#separate-machines), in steps of 15 s.
+file on ext4 with a journal of 512 MiB. The load is the fleet load from [`bench/phases`](benchmark-rows.md#separate-machines), in steps of 15 s.
 `node_down_timeout_seconds` is 10, and a loss is a partition.
 
 The machines' network is tunnelled in software on their own cores, with round trips of 2 ms or more. Their processors differ, and the hosts lost a quarter of their time to the

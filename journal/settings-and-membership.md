@@ -45,3 +45,17 @@ Each of the first three arguments was also removed from the model in turn:
 | Comparing members, not only membership generations | A restore gives generation 3 two memberships. A writer of one continues on a replica that has new settings of the other. |
 | The commit, for a layout that only changes settings | A joint layout is left although it never committed. |
 | The acceptance before a change of settings | Two such changes outgrow the branch that a restore starts, and replace it. |
+
+## The rules in release 0.4
+
+Every change of a volume increments its layout's generation. The *membership generation* is the last
+one that changed its members or size.
+
+| Change | Attached volume | Detached volume |
+|---|---|---|
+| Members or size | The writer attaches again, in a new epoch | A maintenance writer commits an epoch |
+| A handover, or the removal of a grant | The writer attaches again | The replicas journal it |
+| Rate limits, read-only, a new grant | The writer keeps its epoch | The replicas journal it |
+
+Once the command has returned, the writer acknowledges no write before it has the new settings. One that
+attaches with older settings gets the newer ones first.

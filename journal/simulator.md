@@ -174,3 +174,96 @@ A change of the writer's timing made fixed seed 2824 break P8. A command inspect
 generation 4, and etcd was restored to the record that the command had read. Its compare-and-swap then succeeded. The replicas acknowledged
 its generation 3 as superseded, and the record, which was all that `ConfirmLayout` checked, had the change. The command reported that a grant
 had ended while every replica still had it. `ConfirmLayout` now also reads the layout of each replica that confirms.
+
+## The faults and checks of release 0.4
+
+### What a seed does
+
+It chooses a configuration, and then runs one or two rounds. A round has 3 to 16 steps of load and
+faults, followed by the convergence check.
+
+| Choice | Range |
+|---|---|
+| Cluster | 3 to 5 nodes, 2 gateways, 1 or 2 controllers, 1 to 4 volumes of 8 to 2,047 blocks |
+| Format | 15% of the seeds start at version 3, and switch to 4 at a random time |
+| Gateways | confined in two fifths of the seeds, trusted in a third, and otherwise with certificates of release 0.1 |
+| Store | 4 or 8 MiB journal, 1 to 128 flushers, slow or fast resync, frequent or rare scrub |
+| Disk and network | latency, bandwidth, long delays, socket buffer size, segmentation |
+| Workload | queue depth 1 to 64, hot blocks, unaligned and multi-block requests, zeroes, reads, allocation queries |
+| Sessions | direct writers and NBD connections; competing, forced, closed and reconnected |
+| VMs | in a third of the seeds: writable, read-only and named ones start, also by mistake, reconnect, exit and die with their host; migrations with resumed sources, saves, restores of any earlier state, and lost gateway state; takeovers, and detaches with and without force |
+| Administration | volumes are verified, grown, deleted and created, and their rate limits and grants change |
+
+| Fault | Variants |
+|---|---|
+| Stop | power cut or crash of any hosts, or of all; clean stop of a node; a second crash during recovery |
+| Pause | any node, gateway or controller |
+| Network | isolation, two-way and one-way partitions, repeated connection resets; a forced session on the other side of a partition |
+| Slow disk | all operations, or only reads, writes, syncs or discards |
+| Disk error | a failed sync that drops data, a failed write, a full file system |
+| Disk damage | an empty disk, an old copy, flipped bits and unreadable blocks in guest data or metadata |
+| Copied disks | in a tenth of the seeds: copies of one or all nodes under new or the same names, clean stops, crashes, holders that are cut off, and adoptions. Those seeds have pauses, partitions, failed disk operations and outages of etcd, a lost catalog while only the holders run, and no other fault. |
+| Combined | a power cut while a full journal waits for a sync; a power cut that also loses one of the two disks with the last writes |
+| etcd | outage with compaction; delayed and lost requests and replies; a restore of all keys and leases, which lowers the revision, often to just before a change of a layout |
+| Lost catalog | after 15% of the seeds: a restore of any age or an empty etcd, then `catalog rebuild`. The catalog must become confirmed, and no volume whose tombstone a store has may return unreported |
+| Lost quorum | at the end of some rounds: nodes of one volume stay down or return with empty or old disks, often during a resync; `force-recover` follows, with interruptions, a restore of etcd or the loss of its survivor |
+| Membership | drains that are undone at a random time, and rebalancing across nodes and racks; a stop during a maintenance; replacements after lost disks, failed stores and short `node_down_timeout` values |
+
+Each seed disables some kinds of fault and draws a frequency for the others. A third of the faults
+are injected just after an infrequent event, such as the start of a resync, and often hit the host
+where it occurred.
+
+Faults stay within the promises. Except in a lost quorum, only one node at a time has
+a lost or damaged disk, until the cluster has converged. A disk is never rolled back by less than what it has published in
+etcd, which is a known issue. Sectors of its newest journal batch are erased whether or not that batch is
+published, and a run fails if a store reports such damage after a mere power cut. Half of the seeds use 512-byte physical sectors.
+
+### What is checked
+
+Every byte that a client writes identifies its write and its position. The checker sees requests,
+replies and the blocks that become durable on each disk. It knows nothing of logs or epochs.
+
+| Promise | Check |
+|---|---|
+| P1 | When a write is acknowledged, each of its whole blocks has become durable on two nodes. Later reads must return it. No store reports damage or a rollback that was not injected. |
+| P2, P3 | Each block's reads are linearizable, never torn, and hold only bytes written there. A hole counts as a read of zeros. A write of a fenced session never takes effect later. |
+| P4 | After each round, the three replicas are byte-identical and agree with the history. `volume verify` never finds a difference. |
+| P5 | No request fails. |
+| P6 | All of the above under faults. In some rounds, every volume must also serve with one node down. Two machines never serve one store id, unless an adoption has fenced one. |
+| P7 | Once a write that a guest does not know is acknowledged, no process with that guest's state attaches, reads or writes again, and none ever reads such a write. A running VM is displaced or refused for good only after a command or a write of another process of its guest, gets its volume back when the faults end, and its volume cannot be deleted. A saved state that has missed no write is not called outdated. A named attachment never writes after its successor or its deletion. A forced recovery undoes only the attaches and displacements after its survivor's newest write. |
+| P8 | Nothing that a confined gateway sends after a confirmed end of its grant succeeds, until a command may have granted the volume again. A standby's block status, which sends nothing, is exempt. |
+| `force-recover` | The checker reads the disks itself. The survivor is the complete copy with the highest log, and its content is one point of the history. Reads continue from exactly that content, and the volume serves without the nodes that are down. The command refuses only if no running node has a complete copy. |
+| Convergence | Within 180 simulated seconds for each: all requests complete, health is `ok`, journals drain, and no unlisted replica remains. A kept replica is discarded first, but only if a forced recovery has not listed it or etcd was restored. |
+
+A failed `WALBD_CHECK`, a sanitizer report and a misaligned disk operation also fail the seed.
+
+Not covered: io_uring, real file systems, threads, TLS (only its identities are), revocation, the etcd client, nodes with several stores, and
+NBD structured replies. The process tests cover those.
+
+### Deliberate bugs
+
+`tests/sim/check_mutations.sh` applies each patch in `tests/mutations/` to a temporary copy of the
+source, and expects one of seeds 1 to 1,000 to report a broken promise. It also lists the scenarios
+that fail.
+
+| Patch | A scenario that catches it |
+|---|---|
+| `acknowledge-after-one-replica` | R1 |
+| `missing-journal-sync` | R1 |
+| `flush-older-version-over-newer` | R2 |
+| `skip-replay-entry` | R12 |
+| `read-without-epoch-confirmation` | R10 |
+| `fenced-vm-returns`, `save-keeps-version`, `write-keeps-other-holders`, `join-ignores-other-guests`, `lost-state-counts-as-new`, `standby-reads-after-removal`, `version-is-saved-after-commit` | P7 |
+| `empty-disk-votes` | R9 |
+| `copied-disk-votes` | R17 |
+| `free-journal-before-checkpoint-sync` | S3 |
+
+The patches in `tests/mutations/snapshots/` need the mode for snapshots. Seeds 1 to 100 catch two of the four, so the script may
+report the others as not caught. The [journal](snapshots.md#checks) names the tests that catch each, and [another](clones.md#checks) does so for the bugs of clones.
+
+```sh
+WALBD_SIM_MODE=--snapshots tests/sim/check_mutations.sh tests/mutations/snapshots/*.patch
+WALBD_SIM_MODE=--clones tests/sim/check_mutations.sh tests/mutations/clones/*.patch
+```
+
+The [journal](simulator.md#recorded-runs) has the number of seeds that catch each.

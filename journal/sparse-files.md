@@ -38,3 +38,13 @@ A compaction now discards the whole MiB that it has freed. Restarting the ring e
 writes into holes too, but needs a rule for the space of the next snapshot, and a change to recovery. The
 cost of discarding is that a checkpoint always needs new space, so it waits on a full file system, as it
 already did during the ring's first lap.
+
+## The rules in release 0.4
+
+A store file takes space only where it was written. On a disk file system, an extent is allocated whole
+after its eighth block write, which keeps the file contiguous. Space returns to the file system, or to
+the drive, one extent at a time: when a replica is deleted, or when every block of an extent has been
+discarded. On a full file system writes wait, and a deletion still completes and returns its space.
+The last 1/32 of the journal, at most 8 MiB, is then reserved for deletions, and attaches that need it wait.
+After a start, free extents that still take space in the file are discarded in the background. On btrfs, a node
+creates its file without copy-on-write, so that journal writes need no free space.

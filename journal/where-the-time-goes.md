@@ -2,7 +2,7 @@
 
 **Question.** With the whole fleet on separate machines, under the fleet load up to and beyond saturation: how far is walbd
 from the bare network, which machines are busy with what, and why are the last hosts last? One machine cannot answer it,
-because 600 nodes leave it no cores for a load. [`bench/phases`](../docs/benchmarking.md#separate-machines) records the run.
+because 600 nodes leave it no cores for a load. [`bench/phases`](benchmark-rows.md#separate-machines) records the run.
 
 ## 372 nodes at f941dda, before shards
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the libFuzzer targets and runs them side by side, one core each. See docs/fuzzing.md.
+# Builds the libFuzzer targets and runs them side by side, one core each. See docs/testing.md.
 #   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk, api, difference (default: all)
 # Corpora, logs and failing inputs stay in build-fuzz/fuzz/TARGET/. $WALBD_FUZZ_RSS_MIB caps the
 # memory of each fuzzer (default: 2048). $WALBD_FUZZ_SEED fixes the random seed.

@@ -1,4 +1,4 @@
-// Runs random whole-cluster simulations. See docs/simulator.md.
+// Runs random whole-cluster simulations. See docs/testing.md.
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
