@@ -132,7 +132,8 @@ void AddHelpCommands(CommandLine& command_line) {
   CLI::App& root = command_line.GetRoot();
 
   auto shell = std::make_shared<std::string>();
-  CLI::App& completion = *root.add_subcommand("completion", "Print a shell's completion script");
+  CLI::App& completion =
+      *root.add_subcommand("completion", "Print a completion script for bash or zsh");
   completion.add_option("SHELL", *shell, "Name of the shell")
       ->required()
       ->check(CLI::IsMember({"bash", "zsh"}));

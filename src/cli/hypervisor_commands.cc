@@ -78,7 +78,8 @@ void AddHypervisorCommands(CommandLine& command_line) {
   CLI::App& enable = *domain.add_subcommand(
       "enable-vmstate", "Let a domain migrate and be saved, without restarting it");
   enable.add_option("DOMAIN", arguments->domain, "The domain's name or id")->required();
-  enable.add_option("--connect", arguments->connection_uri, "libvirt's URI (default: virsh's)");
+  enable.add_option("--connect", arguments->connection_uri, "libvirt's URI (default: virsh's)")
+      ->type_name("URI");
   enable.add_option("--relay-directory", arguments->relay_directory, "The relay's directory")
       ->capture_default_str();
   command_line.SetAction(enable, [arguments] { return RunEnableVmstate(*arguments); });

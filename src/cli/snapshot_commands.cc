@@ -93,7 +93,7 @@ void AddSnapshotCommands(CommandLine& command_line) {
       *command_line.GetRoot().add_subcommand("snapshot", "Keep a volume's content at one instant");
   command_line.AddConfigOption(parent);
   CLI::App& create = *parent.add_subcommand(
-      "create", "Take a snapshot of volumes, even attached ones, at one instant");
+      "create", "Take a snapshot of volumes at one instant. The last name is the snapshot's");
   CLI::App& remove = *parent.add_subcommand("delete", "Delete a snapshot");
   CLI::App& list = *parent.add_subcommand("list", "List a volume's snapshots");
   SetClusterAction(command_line, create, arguments, RunCreateSnapshot);
