@@ -53,6 +53,10 @@ took a peer's position of epoch 2 instead, which the rolled-back replica had. A 
 It also made a copy suspect that `node adopt` had fenced, which is a correct lagging voter, and `test_adoption_without_record.py` hung. A witness therefore
 names a member by its replica id and its address.
 
+A witness belongs to one volume, and names no run of the store, so its report makes only that replica suspect. A model that checked the proof below found
+that the disk's other replicas then still voted, and served an old block 29 s after the node had logged the report. Such a report now marks every other replica without a writer
+*unverified*, on all shards. Marking them suspect was rejected: a false report, which a confined gateway can make, would rebuild the whole disk.
+
 Rejected:
 
 - Positions in the marks of every append. That adds about 90 bytes to each, and a replica cannot save them that often.
@@ -84,7 +88,8 @@ So every process that takes part in the attach has the same inputs in both histo
 two intact replicas must serve with no operator. They therefore serve in the first too. Only a record that is durable before W's acknowledgement, and
 that every later attach must read, breaks the symmetry, and that is a further replica in every quorum.
 
-The proof does not cover two gaps of the implementation, in which evidence exists and is not used. C may have received entries from after t that are
+The proof does not cover three gaps of the implementation, in which evidence exists and is not used. The positions of 2 and 3 are those of the volume itself:
+another volume's witness protects it only if that volume attaches first, and if the node does not lose power before its marks are durable. C may have received entries from after t that are
 newer than its last witness, by up to a second. Their commit marks do not say whether A or B acknowledged them, so the second history is still possible
 for C, but a mark with positions would have told. And another gateway's file may know of W, but an attach cannot wait for every gateway.
 
@@ -101,5 +106,5 @@ would destroy the last intact one whenever the log has not diverged. This was on
 ## Tests
 
 `DiskCopyTest.R17CopyOfARestoredCleanStopDoesNotFormAQuorum`, `R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd`,
-`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, `CommitWitnessTest`, `WitnessFileTest`, and `test_rollback.py`, whose
+`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, `CommitWitnessTest` (whose two tests of another volume fail without the marks), `WitnessFileTest`, and `test_rollback.py`, whose
 `test_r9_rollback_in_place_without_a_witness_does_not_lose_a_write` is expected to fail.

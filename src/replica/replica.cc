@@ -106,6 +106,14 @@ void Replica::MarkSuspect() {
   ReleaseClaim();
 }
 
+void Replica::MarkUnverified() {
+  if (follower_ || core_.log.IsSuspect() || core_.metadata.is_unverified) return;
+  core_.metadata.is_unverified = true;
+  core_.SaveMetadata();
+  // A writer that waits for its third member has a promise without the mark.
+  promises_.RestartWriter(RejectionReason::kStaleEpoch);
+}
+
 bool Replica::IsMovable() const {
   return follower_ && follower_->IsCurrent() && follower_->ArePeersCurrent() &&
          core_.CanServeData() && !core_.is_resetting && !core_.metadata.resync &&

@@ -49,6 +49,8 @@ class Replica : private ReplicaLog::Observer {
   // Returns true if `request` shows that the replica has forgotten what it acknowledged.
   bool IsRolledBack(const AttachRequest& request) const;
   void MarkSuspect();
+  // Sets ReplicaStatus::is_unverified, unless a writer has already matched the log.
+  void MarkUnverified();
   bool IsDiverged() const { return core_.IsDiverged(); }
 
   // See PromiseHandler for these five.

@@ -197,8 +197,9 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
 }
 
 // A disk can be replaced by an old copy only between two runs of its store. A report that rests on
-// no earlier run is therefore no evidence against the other replicas, and neither is the word
-// of a gateway that may not use them.
+// no earlier run therefore proves nothing against the other replicas, and neither does the word
+// of a gateway that may not use them. Either may be true, so they lose no copy but become
+// unverified.
 void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
                                 const PeerIdentity& reporter) {
   context_.GetLoop().CountEvent("replica.rollback_detected");
@@ -208,9 +209,12 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
     const LogPosition position = std::max(request.acknowledged, request.committed);
     spdlog::error(
         "replica {:016x} will be replaced: its writer reports that it acknowledged ({}, {}), which "
-        "it lacks. Either the disk is an old copy, or the report is false",
+        "it lacks. Either the disk is an old copy, or the report is false. Each other replica that "
+        "has no writer counts toward a quorum only after both of its peers have answered",
         request.replica_id, position.epoch, position.seq);
     replica.MarkSuspect();
+    if (on_rollback_) on_rollback_(RollbackEvidence::kReported);
+    MarkAllUnverified();
     return;
   }
   spdlog::error(
@@ -221,7 +225,7 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
   if (on_rollback_) {
     replica.GetCore().metadata.has_pending_rollback = true;
     replica.GetCore().SaveMetadata();
-    on_rollback_();
+    on_rollback_(RollbackEvidence::kProven);
   }
   MarkAllSuspect();
 }
@@ -240,6 +244,10 @@ Task<> ReplicaSet::WaitUntilDurable() {
 
 void ReplicaSet::MarkAllSuspect() {
   for (const auto& [id, replica] : replicas_) replica->MarkSuspect();
+}
+
+void ReplicaSet::MarkAllUnverified() {
+  for (const auto& [id, replica] : replicas_) replica->MarkUnverified();
 }
 
 std::optional<ReleasedReplica> ReplicaSet::ReleaseReplica(uint64_t replica_id) {

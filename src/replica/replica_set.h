@@ -25,6 +25,11 @@ struct ReleasedReplica {
   ReplicaStatus status;  // The last one.
 };
 
+enum class RollbackEvidence : uint8_t {
+  kReported,  // The report may be false, so the other replicas only become unverified.
+  kProven,    // Every replica becomes suspect.
+};
+
 // The replicas of one shard. It creates and deletes them, and routes requests to them.
 class ReplicaSet {
  public:
@@ -34,9 +39,12 @@ class ReplicaSet {
   Status Load();
   void OnRequest(Message& message, const ReplyAddress& client);
 
-  // `on_rollback` runs when a writer has shown that the whole store is an old copy.
-  void SetRollbackHandler(Callback<> on_rollback) { on_rollback_ = std::move(on_rollback); }
+  // `on_rollback` runs when a writer has reported that the store is an old copy.
+  void SetRollbackHandler(Callback<RollbackEvidence> on_rollback) {
+    on_rollback_ = std::move(on_rollback);
+  }
   void MarkAllSuspect();
+  void MarkAllUnverified();
   // See ReplicaMetadata::has_pending_rollback.
   void ClearPendingRollback();
   Task<> WaitUntilDurable();
@@ -85,7 +93,7 @@ class ReplicaSet {
   ActivityMonitor monitor_;
   const std::function<void(std::string_view list_text)> merge_certificates_;
   WitnessService* const witness_;
-  Callback<> on_rollback_;
+  Callback<RollbackEvidence> on_rollback_;
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};

@@ -162,6 +162,12 @@ void ShardRouter::MarkAllReplicasSuspect() {
   tasks_.Spawn(ClearRollbackOnceDurable());
 }
 
+// A writer has matched the log of a replica that is moving.
+void ShardRouter::MarkAllReplicasUnverified() {
+  for (const Shard& shard : shards_)
+    shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllUnverified(); });
+}
+
 void ShardRouter::ResumePendingRollback() {
   if (!has_pending_rollback_) return;
   loop_.CountEvent("replica.rollback_marks_resumed");

@@ -43,6 +43,7 @@ class ShardRouter {
   // `done` gets nothing for an unknown replica.
   void Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done);
   void MarkAllReplicasSuspect();
+  void MarkAllReplicasUnverified();
   void OnLoadReport(uint8_t shard_index, ShardLoad load);
   // Skips the moves of replicas that are unknown or busy. It does nothing during earlier moves.
   void StartMoves(const std::vector<ShardMove>& moves);

@@ -27,8 +27,12 @@ ShardServer::ShardServer(EventLoop& loop, Store& store, const ReplicaOptions& op
 void ShardServer::SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index) {
   router_ = std::move(router);
   shard_index_ = shard_index;
-  replicas_.SetRollbackHandler(
-      [this] { router_->Post([](ShardRouter& target) { target.MarkAllReplicasSuspect(); }); });
+  replicas_.SetRollbackHandler([this](RollbackEvidence evidence) {
+    router_->Post([evidence](ShardRouter& target) {
+      evidence == RollbackEvidence::kProven ? target.MarkAllReplicasSuspect()
+                                            : target.MarkAllReplicasUnverified();
+    });
+  });
 }
 
 ShardDescription ShardServer::Describe() const {

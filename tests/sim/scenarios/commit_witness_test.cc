@@ -47,6 +47,59 @@ TEST_P(CommitWitnessTest, R9LaggingMemberExposesAnImageFromBeforeItsFailure) {
   EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
 }
 
+// Only the witnesses of volume 1 are ahead of A's image, which also lacks a write of volume 0.
+void CheckWitnessOfAnotherVolume(uint64_t seed, ClusterOptions options, bool is_attach_waiting) {
+  options.volume_block_counts = {256, 256};
+  Scenario scenario(seed, options);
+  Client& client = scenario.Attach(kFirstGateway);
+  Client& other_client = scenario.Attach(kFirstGateway, AttachMode::kClient, {}, 1);
+  scenario.RunFor(5s);
+  scenario.GetControllers().front().Kill();
+  NodeHost& node = scenario.GetNode(kA);
+  node.SetMetadataFaults({.is_partitioned = true});
+  const DiskImage image = node.GetDisk().TakeSnapshot();
+  scenario.GetNode(kB).Kill();
+  WriteWithWitnesses(scenario, other_client);
+  scenario.StartNodes({kB});
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).Kill();
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.GetGateway(kFirstGateway).Kill();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  node.GetDisk().RestoreSnapshot(image);
+  node.SetMetadataFaults({});
+  scenario.StartNodes({kA, kC});
+  ASSERT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+
+  Client* reader = nullptr;
+  if (is_attach_waiting) {
+    reader = &scenario.BeginAttach(kSecondGateway);
+    scenario.RunFor(kUnconfirmedPromiseGrace / 2);
+    ASSERT_FALSE(reader->session.IsAttached());
+  }
+  scenario.BeginAttach(kSecondGateway, AttachMode::kClient, {}, 1);
+  scenario.WaitUntil("the rollback is detected",
+                     [&] { return scenario.GetEventCount("replica.rollback_detected") > 0; });
+  if (reader == nullptr) reader = &scenario.BeginAttach(kSecondGateway);
+  scenario.RunFor(30s);
+  EXPECT_FALSE(reader->session.IsAttached());
+  scenario.StartNodes({kB});
+  scenario.WaitUntilIdle(*reader);
+  EXPECT_EQ(scenario.ReadBlock(*reader, 0), write_id);
+}
+
+TEST_P(CommitWitnessTest, R9WitnessOfAnotherVolumeExposesTheDisk) {
+  for (const bool is_attach_waiting : {false, true})
+    CheckWitnessOfAnotherVolume(GetParam(), {}, is_attach_waiting);
+}
+
+TEST_P(CommitWitnessTest, R9WitnessOnAnotherShardExposesTheDisk) {
+  ClusterOptions options;
+  options.node.disk_size = 4 * kGiB;
+  options.node.SetShards(2, 2);
+  CheckWitnessOfAnotherVolume(GetParam(), options, /*is_attach_waiting=*/true);
+}
+
 TEST_P(CommitWitnessTest, R1AnyTwoReplicasServeAfterAPowerCut) {
   for (const size_t absent_index : {kA, kB, kC}) {
     Scenario scenario(GetParam());
