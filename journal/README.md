@@ -54,6 +54,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [A guest carries its volume's version](guest-versions.md)
 - [Process files and the relay's protocol](process-files.md)
 - [The relay between QEMU and the gateway](vmstate-relay.md)
+- [Post-copy with a vhost-user disk](post-copy.md)
 - [Porting the tests of VMs to versions and holders](vm-test-port.md)
 - [The vhost-user back end](vhost-user.md)
 - [Keeping an old NBD connection's writes from landing after a reconnect](nbd-reconnect.md)

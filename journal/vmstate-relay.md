@@ -7,7 +7,7 @@ must be free to restart. So `walbd vmstate-relay` is the bus, and asks the gatew
 |---|---|---|
 | The bus | An sd-bus server with one thread for each QEMU, which also answers the six calls that GDBus sends to a bus | `dbus-daemon`: one more service and policy for each host |
 | The unit's user | `walbd` with `CAP_DAC_OVERRIDE` and `CAP_CHOWN`, and empty mounts over `/etc`, `/run` and `/var`. Each file gets the directory's owner. | The gateway's user: hosts with libvirt override that to QEMU's, so their upgrade would need a second override. Root: every local user can send it messages. |
-| A restart of the relay | `status` lists the VMs, and `domain enable-vmstate` reconnects one | systemd's descriptor store: sd-bus has no call that adopts a connection after its authentication |
+| A restart of the relay | systemd's descriptor store keeps the connections. sd-bus has no call that adopts an authenticated one, so it authenticates a socket pair, and `dup2` then replaces that. After a stop, `status` lists the VMs, and `domain enable-vmstate` reconnects one. | Only that command, as at first: a crash of the destination's relay then lost the guest of a post-copy migration |
 | The destination's `GetAll` | Answered without the gateway if the command line has `-incoming` and the object, and the process has not called `Load` | `-incoming` alone: a VM that migrated before it got the object has that argument for life, and its next `GetAll` must be checked |
 | `GetAll` while the source's gateway is down | The gateway's copy of the token, only if its socket refuses connections before and after the read | The copy after a timeout: a paused gateway would resume, and write under the saved version |
 | A running libvirt domain | `object-add`, and a marker in its live metadata, from which the hook adds the object at a destination | A hook that always adds it: with the object at the destination only, a migration completes unchecked |

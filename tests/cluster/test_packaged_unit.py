@@ -13,6 +13,7 @@ from harness.processes import run_command, start_child, stop_child
 
 pytestmark = pytest.mark.root
 
+RELAY_UNIT = "walbd-vmstate-relay.service"
 LIBVIRT_UNITS = ("libvirtd.service", "libvirt-guests.service", "virt-guest-shutdown.target")
 # Appends its argument to /events if the gateway still serves a while after the call.
 PROBE_SCRIPT = """#!/bin/sh
@@ -223,6 +224,40 @@ def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(
         second.close()
     vm_host.kill_guest(first, FIRST_PID)
     vm_host.wait_for_attachment(None)
+
+
+@pytest.mark.parametrize("unit_settings", ["packaged"])
+def test_vms_keep_their_connections_to_a_killed_relay(new_cluster, hypervisor, vm_host, directory):
+    def kill_relay():
+        hypervisor.run("systemctl", "kill", "--signal=KILL", RELAY_UNIT)
+
+    def wait_for_migration(guest):
+        def get_final_status():
+            status = guest.execute("query-migrate").get("status")
+            return status if status in ("completed", "failed") else None
+
+        assert new_cluster.wait_until(get_final_status, "the migration ends") == "completed"
+
+    arguments = hypervisor.get_attach_arguments("volume0", "vhost-user")
+    source = vm_host.boot_guest(arguments, FIRST_PID)
+    write_sector(source, "before")
+    destination = vm_host.start_guest([*arguments, "-incoming", "defer"], SECOND_PID)
+    kill_relay()
+    source.execute("stop")
+    destination.execute("migrate-incoming", uri=f"unix:{directory}/migration")
+    source.execute("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
+    source.execute("migrate", uri=f"unix:{directory}/migration")
+    for guest in source, destination:
+        wait_for_migration(guest)
+    destination.execute("cont")
+    assert read_sector(destination) == "before"
+    write_sector(destination, "after")
+
+    vm_host.kill_guest(source, FIRST_PID)
+    new_cluster.wait_until(
+        lambda: hypervisor.run("systemctl", "show", "--value", "-p", "NFileDescriptorStore",
+                               RELAY_UNIT).stdout.strip() == "1",
+        "systemd has closed the source's connection")
 
 
 @pytest.mark.parametrize("unit_settings", ["packaged"])

@@ -305,68 +305,6 @@ def test_destination_needs_no_command_after_the_crash_of_the_source_host(cluster
     assert destination.read(0) == "b"
 
 
-def start_pre_copy_phase(hosts):
-    """Returns the source and the destination of a migration that permits post-copy."""
-    source = hosts.start_owner()
-    source.fill_memory()
-    destination, uri = hosts.start_vm("gateway1", arguments=["-incoming", "defer"]), (
-        hosts.create_migration_uri())
-    try:
-        for vm in source, destination:
-            vm.set_capability("postcopy-ram")
-    except AssertionError as error:
-        pytest.skip(f"post-copy needs userfaultfd: {error}")
-    destination.execute("migrate-incoming", uri=uri)
-    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": MIB // 4})
-    source.start_migration(uri, MIB // 4)
-    source.wait_for_migration("active")
-    return source, destination
-
-
-def complete_post_copy(source, destination):
-    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": 1 << 40})
-    source.complete_migration(destination)
-
-
-@on_vhost_user
-def test_qemu_refuses_post_copy_with_a_vhost_user_disk(hosts, qemu_version):
-    source = hosts.start_owner()
-    destination = hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
-    with pytest.raises(AssertionError, match="Postcopy is not supported"):
-        destination.set_capability("postcopy-ram")
-    source.write(0, "b")
-
-
-@on_nbd
-def test_destination_writes_during_post_copy(hosts, qemu_version):
-    source, destination = start_pre_copy_phase(hosts)
-    source.write(1, "b")
-    source.execute("migrate-start-postcopy")
-    wait_until(destination.is_running, "the guest runs")
-    destination.write(0, "c")
-    assert destination.read(1) == "b"
-    assert source.get_migration_status() == "postcopy-active"
-    complete_post_copy(source, destination)
-    assert destination.read(0) == "c"
-
-
-@on_nbd
-@pytest.mark.parametrize("names", [["gateway0"], ["gateway1"], NODES], ids=" ".join)
-def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_version, names):
-    source, destination = start_pre_copy_phase(hosts)
-    source.write(1, "b")
-    cluster.kill(*names)
-    source.execute("migrate-start-postcopy")
-    if "gateway0" in names:  # QEMU's flush of the disk waits for the source's gateway.
-        cluster.start(*names)
-    wait_until(destination.is_running, "the guest runs")
-    complete_post_copy(source, destination)
-    if "gateway0" not in names:
-        cluster.start(*names)
-    destination.write(0, "c")
-    assert destination.read(1) == "b"
-
-
 @on_nbd
 def test_relay_answers_for_an_absent_gateway(cluster, hosts, qemu_version):
     """QEMU does not flush a read-only disk, so it asks for the token during the outage."""

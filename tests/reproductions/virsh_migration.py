@@ -70,11 +70,12 @@ def enable_vmstate(domain: Domain) -> None:
     note(domain.host.run_shell(f"walbd domain enable-vmstate {domain.name}").text)
 
 
-def check_relay_restart(fleet: Fleet, domain: Domain, destination: Host) -> None:
+def check_relay_stop(fleet: Fleet, domain: Domain, destination: Host) -> None:
     def is_listed() -> bool:
         return "enable-vmstate" in fleet.run_walbd("status", is_quiet=True).text
 
-    domain.host.control_unit("restart", "vmstate-relay")
+    domain.host.control_unit("stop", "vmstate-relay")
+    domain.host.control_unit("start", "vmstate-relay")
     assert wait_for(is_listed, TIMEOUT_SECONDS, 0.5), "status does not list the VM"
     assert_migration_fails(domain, destination)
     enable_vmstate(domain)
@@ -135,7 +136,13 @@ def main() -> None:
         domain.run_virsh("start")
         wait_for_commits(domain)
 
-        check_relay_restart(fleet, domain, first)
+        second.control_unit("restart", "vmstate-relay")
+        migrate(domain, first)
+        migrate(domain, second)
+        check_relay_stop(fleet, domain, first)
+        # The gateway's unit permits post-copy to this QEMU, which has no userfaultfd itself.
+        first.run_shell("grep -q attached /var/log/walbd-gateway.log && "
+                        "! grep post-copy /var/log/walbd-gateway.log")
         if FRONT_END == "nbd":
             check_post_copy(domain, second)
         fleet.run_walbd("status", "--check")

@@ -16,6 +16,8 @@ using Operation = BlockRequest::Operation;
 constexpr size_t kMaxBatchSize = 64;
 // A guest must not be able to fill the log.
 constexpr Duration kRefusalLogInterval = 10s;
+constexpr Duration kPagePollInterval = 1ms;
+constexpr Duration kPostCopyCheckInterval = 250ms;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
@@ -56,6 +58,7 @@ void Connection::OnSizeChanged() { GetDevice().UpdateSize(GetVolume().GetSize())
 void Connection::CloseTransport() {
   message_timer_.Stop();
   publish_timer_.Stop();
+  page_timer_.Stop();
   watches_.clear();
   if (!lease_) return;
   const bool needs_volume = GetDevice().NeedsVolume();
@@ -125,6 +128,19 @@ void Connection::HandleMessages() {
   SetNotificationsEnabled(false);
   StartPolling();
   UpdateSwitchover();
+  if (lease_ && GetDevice().GetMemory().IsInPostCopy())
+    page_timer_.StartOrKeepEarlier(kPagePollInterval);
+}
+
+void Connection::RetryMissingPages() {
+  if (GetLoop().GetTime() >= next_post_copy_check_time_) {
+    next_post_copy_check_time_ = GetLoop().GetTime() + kPostCopyCheckInterval;
+    GetDevice().DetectPostCopyEnd();
+  }
+  GetDevice().RetryMissingPages();
+  GetDevice().UpdateQueues();
+  StartPolling();
+  if (GetDevice().GetMemory().IsInPostCopy()) page_timer_.Start(kPagePollInterval);
 }
 
 Status Connection::WatchDescriptors() {
@@ -167,6 +183,9 @@ void Connection::FetchRequest(size_t queue_index) {
   if (fetched.is_recovered) GetDevice().UpdateQueues();
   if (!status) {
     if (FailIfMemoryFaulted()) return;
+    if (status.error().code == ErrorCode::kUnavailable) {
+      return GetLoop().CountEvent("vhost_user.missing_page");
+    }
     GetLoop().CountEvent("vhost_user.queue_failed");
     spdlog::warn("volume {}: ignoring vhost-user queue {} until the guest resets it: {}",
                  GetDevice().GetVolumeName(), queue_index, status.error().message);

@@ -69,6 +69,7 @@ class Connection final : public ExportConnection, private PolledSource {
   void HandleMessages();
   Status WatchDescriptors();
   void UpdateSwitchover();
+  void RetryMissingPages();
 
   bool MayFetchRequests() const {
     return !IsAtLimit() && !IsSuspended() && waiting_requests_.empty() &&
@@ -107,6 +108,8 @@ class Connection final : public ExportConnection, private PolledSource {
   bool has_failed_ = false;
   std::vector<std::pair<FetchedRequest, TimePoint>> requests_awaiting_size_;
   Timer size_timer_{GetLoop(), [this] { RestartRequestsAwaitingSize(); }};
+  Timer page_timer_{GetLoop(), [this] { RetryMissingPages(); }};  // Runs during post-copy.
+  TimePoint next_post_copy_check_time_;
   Timer message_timer_;
   Timer publish_timer_;
 };

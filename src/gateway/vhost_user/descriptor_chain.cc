@@ -3,8 +3,22 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/units.h"
+#include "writer/volume.h"
+
 namespace walbd::vhost_user {
 namespace {
+
+// Bounds the time for which the probes of one chain occupy the thread.
+constexpr uint64_t kMaxProbedSize = kMaxRequestSize + kMiB;
+
+Status CheckPagesArePresent(const GuestMemory& memory, const vring_desc& descriptor,
+                            const DescriptorChain& chain) {
+  const uint64_t total_size = chain.readable.GetSize() + chain.writable.GetSize() + descriptor.len;
+  if (total_size <= kMaxProbedSize && memory.HasPages(descriptor.addr, descriptor.len)) return {};
+  return MakeError(ErrorCode::kUnavailable, "{} bytes at address {:#x} wait for post-copy",
+                   descriptor.len, descriptor.addr);
+}
 
 Status AppendBuffer(const GuestMemory& memory, const vring_desc& descriptor,
                     DescriptorChain& chain) {
@@ -79,6 +93,9 @@ Status ReadDescriptorChain(const GuestMemory& memory, std::span<const vring_desc
       std::atomic_signal_fence(std::memory_order_seq_cst);  // See GuestMemory::Read.
     }
 
+    if (memory.IsInPostCopy()) {
+      if (Status status = CheckPagesArePresent(memory, descriptor, chain); !status) return status;
+    }
     if ((descriptor.flags & VRING_DESC_F_INDIRECT) != 0) {
       if (indirect_address || !IsValidIndirectTable(memory, descriptor)) {
         return MakeError(ErrorCode::kInvalidArgument,

@@ -44,7 +44,8 @@ struct DescriptorChain {
 
 // Follows the chain that starts at `table[head]`, through an indirect table if it has one. Fails on
 // a bad index, a loop, more than kMaxQueueSize buffers, a buffer outside `memory`, or a readable
-// buffer after a writable one.
+// buffer after a writable one. During post-copy, it fails with kUnavailable if a page of the chain
+// is missing, or if the chain is larger than any request within the device's limits.
 Status ReadDescriptorChain(const GuestMemory& memory, std::span<const vring_desc> table,
                            uint16_t head, DescriptorChain& chain);
 

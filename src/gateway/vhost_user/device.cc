@@ -11,6 +11,7 @@
 
 #include "gateway/vhost_user/block_request.h"
 #include "gateway/vhost_user/message_format.h"
+#include "io/local_peer.h"
 
 namespace walbd::vhost_user {
 namespace {
@@ -45,7 +46,8 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
 
 Device::Device(FileDescriptor socket, const ExportName& export_name,
                std::unique_ptr<DeviceRecord> record)
-    : socket_(std::move(socket)),
+    : process_id_(GetPeerProcessId(socket)),
+      socket_(std::move(socket)),
       export_name_(export_name.Format()),
       volume_name_(export_name.volume_name),
       info_{.is_read_only = export_name.IsReadOnly()},
@@ -139,6 +141,11 @@ bool Device::MustFetchBacklog(const Queue& queue) const {
 
 Status Device::HandleMessage(Message& message) {
   const RequestType type = message.header.type;
+  // The front end acknowledges the reply to a table with a table that has no regions.
+  if (type == RequestType::kSetMemoryTable && post_copy_.HasTableExchange() &&
+      message.GetPayload<MemoryTable>().region_count == 0) {
+    return {};
+  }
   Status status = ValidateMessage(message);
   if (status)
     status = IsQueueMessage(type) ? HandleQueueMessage(message) : HandleDeviceMessage(message);
@@ -164,9 +171,9 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kSetFeatures:
       return SetFeatures(message.GetPayload<uint64_t>());
     case RequestType::kGetProtocolFeatures:
-      return SendReply(message, GetBytes(kProtocolFeatures));
+      return SendReply(message, GetBytes(GetOfferedProtocolFeatures()));
     case RequestType::kSetProtocolFeatures:
-      return CheckFeatures(message.GetPayload<uint64_t>(), kProtocolFeatures);
+      return CheckFeatures(message.GetPayload<uint64_t>(), kProtocolFeatures | kProtocolPageFault);
     case RequestType::kGetQueueCount:
       return SendReply(message, GetBytes(uint64_t{kMaxQueueCount}));
     case RequestType::kSetMemoryTable:
@@ -184,6 +191,10 @@ Status Device::HandleDeviceMessage(Message& message) {
       return CreateInflightRegion(message);
     case RequestType::kSetInflightRegion:
       return SetInflightRegion(message);
+    case RequestType::kPostCopyAdvise:
+    case RequestType::kPostCopyListen:
+    case RequestType::kPostCopyEnd:
+      return HandlePostCopyMessage(message);
     default:  // The owner and the log's eventfd have no use.
       return {};
   }
@@ -272,12 +283,15 @@ Status Device::SetLog(const Message& message) {
 
 Status Device::SetMemoryTable(const Message& message) {
   const auto table = message.GetPayload<MemoryTable>();
-  Status status =
-      memory_.SetRegions(std::span(table.regions).first(table.region_count), message.descriptors);
+  const std::span regions = std::span(table.regions).first(table.region_count);
+  Status status = DetectPostCopy();
+  if (status) status = memory_.SetRegions(regions, message.descriptors);
   for (const Queue& queue : queues_) {
     if (status && queue.ring) status = queue.ring->MapRings(*queue.addresses);
   }
-  return status;
+  if (!status || !post_copy_.HasTableExchange()) return status;
+  // The reply's addresses only translate page requests, and this back end makes none.
+  return SendReply(message, std::span(message.payload).first(message.header.payload_size));
 }
 
 Status Device::SendConfig(const Message& message) {

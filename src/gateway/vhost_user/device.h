@@ -78,6 +78,11 @@ class Device {
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.
   void UpdateSize(uint64_t size_bytes);
 
+  // While GetMemory is in post-copy, no notification announces a page, so the caller repeats these.
+  // The first reads /proc, and matters only if this connection began after the switchover.
+  void DetectPostCopyEnd();
+  void RetryMissingPages();
+
   // False while a message or a request is in progress.
   bool CanSave() const;
   // Requires CanSave. The result has duplicates of the device's file descriptors. The device must
@@ -96,6 +101,14 @@ class Device {
   std::span<Queue> GetQueues() { return queues_; }
 
  private:
+  // The messages that this connection has received since the last kPostCopyEnd.
+  struct PostCopyState {
+    bool is_advised = false;
+    bool is_listening = false;
+
+    bool HasTableExchange() const { return is_advised && is_listening; }
+  };
+
   // Calls `visit` with the members that Save encodes as they are. Their list must not change.
   static auto VisitSavedFields(auto& self, auto visit);
   // Handles messages in order, up to one that must wait.
@@ -110,6 +123,10 @@ class Device {
   Status SendReply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
 
   uint64_t GetOfferedFeatures() const;
+  uint64_t GetOfferedProtocolFeatures() const;
+  Status HandlePostCopyMessage(const Message& message);
+  // Begins post-copy if the front end is in one of which this connection was not told.
+  Status DetectPostCopy();
   Status SetFeatures(uint64_t features);
   Status SetLog(const Message& message);
   Status SetMemoryTable(const Message& message);
@@ -129,6 +146,7 @@ class Device {
   bool IsSuspended() const;
   void AnnounceSizeChange();
 
+  const uint32_t process_id_;  // Of the front end.
   MessageSocket socket_;
   std::optional<MessageSocket> backend_channel_;
   std::deque<Message> messages_;
@@ -148,6 +166,7 @@ class Device {
   bool is_served_ = false;
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;
+  PostCopyState post_copy_;
 
   const std::unique_ptr<DeviceRecord> record_;
   GuestMemory memory_;

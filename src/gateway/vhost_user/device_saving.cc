@@ -51,9 +51,15 @@ struct SavedDeviceState {
   DescriptorIndex backend_channel = 0;
   std::vector<SavedMessage> mapping_messages;
   std::vector<SavedQueue> queues;
+  bool is_post_copy_advised = false;
+  bool is_post_copy_listening = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.backend_channel, self.mapping_messages, self.queues);
+  }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.is_post_copy_advised);
+    visit(2, self.is_post_copy_listening);
   }
 };
 
@@ -84,7 +90,8 @@ Result<SavedConnection> Device::Save() const {
     return saved.descriptors.size() - 1;
   };
   save_descriptor(socket_.GetDescriptor());
-  SavedDeviceState state;
+  SavedDeviceState state{.is_post_copy_advised = post_copy_.is_advised,
+                         .is_post_copy_listening = post_copy_.is_listening};
   if (backend_channel_) state.backend_channel = save_descriptor(backend_channel_->GetDescriptor());
   for (const auto& [type, message] : mapping_messages_) {
     SavedMessage& saved_message = state.mapping_messages.emplace_back();
@@ -135,6 +142,10 @@ Status Device::Restore(SavedConnection& saved) {
       message.descriptors.push_back(take_descriptor(index));
     }
     if (Status handled = HandleMessage(message); !handled) return handled;
+  }
+  post_copy_ = {state.is_post_copy_advised, state.is_post_copy_listening};
+  if (Status begun = post_copy_.is_listening ? memory_.BeginPostCopy() : Status(); !begun) {
+    return begun;
   }
   // StartQueue would otherwise take a used ring for that of a guest which has just arrived.
   const bool had_stopped_queue = std::exchange(has_stopped_queue_, true);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "gateway/vhost_user/post_copy.h"
 
 namespace walbd::vhost_user {
 namespace {
@@ -31,6 +32,10 @@ Status GuestMemory::SetRegions(std::span<const RegionDescription> descriptions,
     total_size += size;
     auto mapping = MapFile(files[regions.size()], description.file_offset, size);
     if (!mapping) return std::unexpected(std::move(mapping.error()));
+    if (IsInPostCopy()) {
+      if (Status status = RegisterPages(userfaultfd_, (*mapping)->GetPages()); !status)
+        return status;
+    }
     regions.push_back({description, (*mapping)->GetBytes().data(), std::move(*mapping)});
   }
   regions_ = std::move(regions);
@@ -80,6 +85,30 @@ bool GuestMemory::Write(uint64_t address, ByteSpan bytes) {
     std::memcpy(part.data(), &bytes[offset], part.size());
     MarkDirty(address + offset, part.size());
   });
+}
+
+Status GuestMemory::BeginPostCopy() {
+  if (IsInPostCopy()) return {};
+  Result<FileDescriptor> userfaultfd = OpenUserfaultfd();
+  if (!userfaultfd) return std::unexpected(std::move(userfaultfd.error()));
+  for (const Region& region : regions_) {
+    if (Status status = RegisterPages(*userfaultfd, region.mapping->GetPages()); !status)
+      return status;
+  }
+  userfaultfd_ = std::move(*userfaultfd);
+  return {};
+}
+
+bool GuestMemory::HasPages(uint64_t address, uint64_t size) const {
+  bool has_pages = true;
+  VisitRange(address, size, [&](std::span<uint8_t> part, uint64_t /*offset*/) {
+    has_pages = has_pages && HasUserPages(part.data(), part.size());
+  });
+  return has_pages;
+}
+
+bool GuestMemory::HasUserPages(void* bytes, size_t size) const {
+  return !IsInPostCopy() || ArePagesPresent({static_cast<uint8_t*>(bytes), size});
 }
 
 Status GuestMemory::SetLog(const FileDescriptor& file, LogDescription description) {

@@ -34,6 +34,14 @@ class GuestMemory {
   [[nodiscard]] bool Read(uint64_t address, std::span<uint8_t> bytes) const;
   [[nodiscard]] bool Write(uint64_t address, ByteSpan bytes);
 
+  // Between these calls, a page of any region may be missing, and an access to it is a fault.
+  Status BeginPostCopy();
+  void EndPostCopy() { userfaultfd_ = {}; }
+  bool IsInPostCopy() const { return userfaultfd_.IsValid(); }
+  // These return false if a page of the range is missing. A page that has arrived stays.
+  bool HasPages(uint64_t address, uint64_t size) const;
+  bool HasUserPages(void* bytes, size_t size) const;  // For a result of FindUserRange.
+
   Status SetLog(const FileDescriptor& file, LogDescription description);
   // Disabling discards the log.
   void SetLoggingEnabled(bool is_enabled);
@@ -61,6 +69,7 @@ class GuestMemory {
 
   std::atomic<bool> has_faulted_ = false;
   std::vector<Region> regions_;
+  FileDescriptor userfaultfd_;  // If it is valid, all regions are registered with it.
   std::unique_ptr<SharedMapping> log_;
   bool is_logging_enabled_ = false;
 };

@@ -21,6 +21,9 @@ std::optional<MessageFormat> GetMessageFormat(const Message& message) {
     case RequestType::kGetQueueCount:
     case RequestType::kSetOwner:
     case RequestType::kResetOwner:
+    case RequestType::kPostCopyAdvise:
+    case RequestType::kPostCopyListen:
+    case RequestType::kPostCopyEnd:
       return MessageFormat{};
     case RequestType::kSetFeatures:
     case RequestType::kSetProtocolFeatures:
@@ -84,8 +87,9 @@ bool IsQueueMessage(RequestType type) {
 
 bool HasExplicitReply(RequestType type) {
   using enum RequestType;
-  constexpr std::array kTypes = {kGetFeatures, kGetProtocolFeatures, kGetQueueCount, kGetQueueBase,
-                                 kGetConfig,   kGetInflightRegion,   kSetLogBase};
+  constexpr std::array kTypes = {kGetFeatures,  kGetProtocolFeatures, kGetQueueCount,
+                                 kGetQueueBase, kGetConfig,           kGetInflightRegion,
+                                 kSetLogBase,   kPostCopyAdvise};
   return absl::c_linear_search(kTypes, type);
 }
 

@@ -38,6 +38,9 @@ enum class RequestType : uint32_t {
   kSetBackendChannel = 21,
   kGetConfig = 24,
   kSetConfig = 25,
+  kPostCopyAdvise = 28,
+  kPostCopyListen = 29,
+  kPostCopyEnd = 30,
   kGetInflightRegion = 31,
   kSetInflightRegion = 32,
 
@@ -69,6 +72,7 @@ inline constexpr uint64_t kProtocolMultipleQueues = GetBitMask(0);
 inline constexpr uint64_t kProtocolSharedLog = GetBitMask(1);
 inline constexpr uint64_t kProtocolReplyAck = GetBitMask(3);
 inline constexpr uint64_t kProtocolBackendChannel = GetBitMask(5);
+inline constexpr uint64_t kProtocolPageFault = GetBitMask(8);
 inline constexpr uint64_t kProtocolConfig = GetBitMask(9);
 inline constexpr uint64_t kProtocolInflight = GetBitMask(12);
 // Those that both sides here implement.

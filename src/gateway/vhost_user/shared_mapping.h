@@ -27,6 +27,8 @@ class SharedMapping {
   ~SharedMapping();
 
   std::span<uint8_t> GetBytes() const { return bytes_; }
+  // The whole pages that contain GetBytes.
+  std::span<uint8_t> GetPages() const { return pages_; }
 
  private:
   SharedMapping(std::span<uint8_t> pages, std::span<uint8_t> bytes)

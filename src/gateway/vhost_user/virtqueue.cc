@@ -43,7 +43,8 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory,
 }
 
 void Virtqueue::MarkBacklog() {
-  const uint16_t available_count = LoadShared(available_->idx) - next_available_index_;
+  const uint16_t available_count =
+      has_ring_pages_ ? LoadShared(available_->idx) - next_available_index_ : 0;
   backlog_count_ = recovered_requests_.size() + std::min(available_count, size_);
 }
 
@@ -68,15 +69,29 @@ uint16_t Virtqueue::Stop() {
   return next_available_index_;
 }
 
+size_t Virtqueue::GetAvailableRingSize() const {
+  return sizeof(vring_avail) + ((size_ + (has_event_index_ ? 1 : 0)) * sizeof(uint16_t));
+}
+
+size_t Virtqueue::GetUsedRingSize() const {
+  return sizeof(vring_used) + (size_ * sizeof(vring_used_elem)) +
+         (has_event_index_ ? sizeof(uint16_t) : 0);
+}
+
+void Virtqueue::RetryMissingPages() {
+  has_ring_pages_ =
+      has_ring_pages_ || (memory_.HasUserPages(descriptors_, size_ * sizeof(vring_desc)) &&
+                          memory_.HasUserPages(available_, GetAvailableRingSize()) &&
+                          memory_.HasUserPages(used_, GetUsedRingSize()));
+  is_awaiting_pages_ = !has_ring_pages_;
+}
+
 Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
-  const size_t event_size = has_event_index_ ? sizeof(uint16_t) : 0;
   descriptors_ = FindRing<vring_desc>(memory_, addresses.desc_user_addr, size_ * sizeof(vring_desc),
                                       VRING_DESC_ALIGN_SIZE);
-  available_ = FindRing<vring_avail>(memory_, addresses.avail_user_addr,
-                                     sizeof(vring_avail) + (size_ * sizeof(uint16_t)) + event_size,
+  available_ = FindRing<vring_avail>(memory_, addresses.avail_user_addr, GetAvailableRingSize(),
                                      VRING_AVAIL_ALIGN_SIZE);
-  used_ = FindRing<vring_used>(memory_, addresses.used_user_addr,
-                               sizeof(vring_used) + (size_ * sizeof(vring_used_elem)) + event_size,
+  used_ = FindRing<vring_used>(memory_, addresses.used_user_addr, GetUsedRingSize(),
                                VRING_USED_ALIGN_SIZE);
   if (descriptors_ == nullptr || available_ == nullptr || used_ == nullptr) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -85,6 +100,8 @@ Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
                      addresses.index, addresses.desc_user_addr, addresses.avail_user_addr,
                      addresses.used_user_addr);
   }
+  has_ring_pages_ = false;
+  RetryMissingPages();
   used_log_address_.reset();
   if ((addresses.flags & GetBitMask(VHOST_VRING_F_LOG)) != 0) {
     used_log_address_ = addresses.log_guest_addr;
@@ -95,7 +112,8 @@ Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
 Status Virtqueue::Fetch(DescriptorChain& chain) {
   const Status status = FetchChain(chain);
   if (!status) {
-    has_failed_ = true;
+    is_awaiting_pages_ = status.error().code == ErrorCode::kUnavailable;
+    has_failed_ = !is_awaiting_pages_;
     return status;
   }
   is_in_flight_[chain.head] = true;
@@ -170,6 +188,7 @@ bool Virtqueue::Publish() {
 }
 
 void Virtqueue::SetKicksEnabled(bool is_enabled) {
+  if (!has_ring_pages_) return;
   if (!has_event_index_) {
     StoreUsed(used_->flags, is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
   } else {

@@ -48,7 +48,7 @@ class Virtqueue {
 
   void SetFetchMode(FetchMode mode) { fetch_mode_ = mode; }
   bool CanFetch() const {
-    if (has_failed_ || fetch_mode_ == FetchMode::kNone) return false;
+    if (has_failed_ || is_awaiting_pages_ || fetch_mode_ == FetchMode::kNone) return false;
     if (fetch_mode_ == FetchMode::kBacklog) return HasBacklog();
     return fetch_mode_ == FetchMode::kAll ? HasUnfetchedRequests() : !recovered_requests_.empty();
   }
@@ -59,8 +59,11 @@ class Virtqueue {
   bool HasRecoveredRequests() const { return !recovered_requests_.empty() && !has_failed_; }
   // Requires HasRecoveredRequests. Returns the counter of the one that Fetch returns next.
   uint64_t GetRecoveredCounter() const { return recovered_requests_.front().counter; }
-  // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
+  // Requires CanFetch. The chain has a writable byte. With kUnavailable, a page is missing and the
+  // request stays in the queue. Another error makes the queue fail.
   Status Fetch(DescriptorChain& chain);
+  // A queue that has met a missing page fetches nothing until this call.
+  void RetryMissingPages();
   void Complete(uint16_t head, uint32_t written_size);
   bool HasCompletions() const { return !completed_heads_.empty(); }
   uint16_t GetUsedIndex() const { return published_index_; }
@@ -79,8 +82,11 @@ class Virtqueue {
   Virtqueue(GuestMemory& memory, uint64_t& next_fetch_counter, const Options& options);
 
   bool HasUnfetchedRequests() const {
-    return !recovered_requests_.empty() || LoadShared(available_->idx) != next_available_index_;
+    return !recovered_requests_.empty() ||
+           (has_ring_pages_ && LoadShared(available_->idx) != next_available_index_);
   }
+  size_t GetAvailableRingSize() const;
+  size_t GetUsedRingSize() const;
   Status RecoverRequests();
   Status FetchChain(DescriptorChain& chain);
   // Stores to a field of the used ring, and logs that.
@@ -103,6 +109,9 @@ class Virtqueue {
   uint16_t published_index_ = 0;
   FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
+  // Without it, only the used ring's flags and index are accessed. QEMU has read their page.
+  bool has_ring_pages_ = false;
+  bool is_awaiting_pages_ = false;  // Of the rings, or of the next request.
   std::deque<InflightTable::Request> recovered_requests_;
   size_t backlog_count_ = 0;  // Includes recovered_requests_.
   std::vector<uint16_t> completed_heads_;

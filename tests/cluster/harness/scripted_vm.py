@@ -186,6 +186,13 @@ class ScriptedVm:
     def submit_read(self, block: int) -> int:
         return self._submit(_TYPE_READ, block, b"?" * BLOCK_SIZE)
 
+    def submit_write_from(self, block: int, address: int) -> int:
+        """Does not access the buffer at `address`, so QEMU requests no page of it in post-copy."""
+        return self._submit(_TYPE_WRITE, block, b"", buffer_address=address)
+
+    def submit_read_into(self, block: int, address: int) -> int:
+        return self._submit(_TYPE_READ, block, b"", buffer_address=address)
+
     def submit_flush(self) -> int:
         return self._submit(_TYPE_FLUSH, 0, b"")
 
@@ -206,7 +213,10 @@ class ScriptedVm:
         return self.get_buffer_character(request)
 
     def get_buffer_character(self, request: int) -> str:
-        return chr(self._call("readb", self._get_slot_address(request) + BLOCK_SIZE))
+        return self.read_character(self._get_slot_address(request) + BLOCK_SIZE)
+
+    def read_character(self, address: int) -> str:
+        return chr(self._call("readb", address))
 
     def write(self, block: int, character: str) -> None:
         self.wait_for(self.submit_write(block, character))
@@ -215,7 +225,7 @@ class ScriptedVm:
         return self.wait_for(self.submit_read(block))
 
     def fill_memory(self) -> None:
-        """Makes 128 MiB above the requests nonzero, so that a migration's first pass sends them."""
+        """Fills the addresses from 32 to 160 MiB with "U", so that a migration must send them."""
         self._call("memset", 32 << 20, 128 << 20, 0x55)
 
     def set_capability(self, name: str, is_enabled: bool = True) -> None:
@@ -257,7 +267,8 @@ class ScriptedVm:
         self.wait_for_migration("completed")
         destination.wait_for_migration("completed")
 
-    def _submit(self, request_type: int, block: int, data: bytes, sends_kick: bool = True) -> int:
+    def _submit(self, request_type: int, block: int, data: bytes, sends_kick: bool = True,
+                buffer_address: int = 0) -> int:
         available_address = self._get_ring_addresses()[0]
         request = self._call("readw", available_address + 2)
         assert request < _SLOT_COUNT
@@ -265,8 +276,8 @@ class ScriptedVm:
         self._write_memory(address, struct.pack("IIQB", request_type, 0, block * 8, 0xff))
         data_flags = _FLAG_NEXT | (_FLAG_WRITE if request_type == _TYPE_READ else 0)
         self._write_memory(_RING_ADDRESS + 16 * head, struct.pack(
-            3 * "QIHH", address, 16, _FLAG_NEXT, head + (1 if data else 2),
-            address + BLOCK_SIZE, BLOCK_SIZE, data_flags, head + 2,
+            3 * "QIHH", address, 16, _FLAG_NEXT, head + (1 if data or buffer_address else 2),
+            buffer_address or address + BLOCK_SIZE, BLOCK_SIZE, data_flags, head + 2,
             address + 16, 1, _FLAG_WRITE, 0))
         if data:
             self._write_memory(address + BLOCK_SIZE, data)

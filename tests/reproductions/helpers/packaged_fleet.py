@@ -260,7 +260,7 @@ class Host:
         if user != "walbd":
             self.write_file(
                 f"/etc/systemd/system/walbd-{role}.service.d/override.conf",
-                f"[Service]\nUser={user}\n",
+                f"[Service]\nUser={user}\nGroup={user}\n",
             )
         self.run_shell(
             f"cp -rT /shared/fleet/{name} /etc/walbd/{role}; chown -R {user}: /etc/walbd/{role}; "

@@ -1,0 +1,195 @@
+"""Post-copy migrations, in which the destination's guest runs before its memory has arrived."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.attachments import on_vhost_user
+from harness.cluster import BLOCK_SIZE, MIB, NODES
+from harness.processes import run_command, wait_until
+from harness.scripted_vm import get_vm_arguments
+
+pytestmark = pytest.mark.cluster_options(gateways=2)
+
+# At the limited bandwidth, these pages of `fill_memory` arrive after minutes.
+WRITE_BUFFER, READ_BUFFER = 140 * MIB, 150 * MIB
+
+
+class LostGuestError(Exception):
+    """The destination has exited, and QEMU does not let the source resume."""
+
+
+LOSES_GUEST = pytest.mark.xfail(strict=True, raises=LostGuestError,
+                                reason="journal/bugs/post_copy_switchover_loses_guest.md")
+
+
+def start_destination(hosts):
+    """Returns a source that has filled its memory, and a destination that permits post-copy."""
+    source = hosts.start_owner()
+    source.fill_memory()
+    destination = hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
+    try:
+        source.set_capability("postcopy-ram")
+        destination.set_capability("postcopy-ram")
+    except AssertionError:
+        if "Userfaultfd not available" not in destination.read_errors():
+            raise
+        pytest.skip("QEMU may not create a userfaultfd")
+    return source, destination
+
+
+def start_migration(hosts, source, destination):
+    uri = hosts.create_migration_uri()
+    destination.execute("migrate-incoming", uri=uri)
+    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": MIB // 4})
+    source.start_migration(uri, MIB // 4)
+    source.wait_for_migration("active")
+    destination.wait_for_migration("active")
+
+
+def start_pre_copy_phase(hosts):
+    source, destination = start_destination(hosts)
+    start_migration(hosts, source, destination)
+    return source, destination
+
+
+def start_post_copy_phase(source, destination):
+    source.execute("migrate-start-postcopy")
+    wait_until(destination.is_running, "the guest runs")
+
+
+def complete_post_copy(source, destination):
+    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": 1 << 40})
+    source.complete_migration(destination)
+
+
+def submit_requests_for_missing_pages(destination):
+    return [destination.submit_write_from(2, WRITE_BUFFER),
+            destination.submit_read_into(0, READ_BUFFER)]
+
+
+def assert_requests_used_arrived_pages(destination, requests):
+    for request in requests:
+        destination.wait_for(request)
+    assert destination.read(2) == "U"
+    assert [destination.read_character(address)
+            for address in (WRITE_BUFFER, READ_BUFFER, READ_BUFFER + BLOCK_SIZE)] == ["U", "a", "U"]
+
+
+def punch_hole(vm, address):
+    """Frees one page of the guest's memory, as a balloon does."""
+    path = next(path for path in Path(f"/proc/{vm.pid}/fd").iterdir()
+                if "memory-backend-memfd" in os.readlink(path))
+    run_command("fallocate", "--punch-hole", "--offset", address, "--length", BLOCK_SIZE, path)
+
+
+def test_destination_writes_during_post_copy(hosts, qemu_version):
+    source, destination = start_pre_copy_phase(hosts)
+    source.write(1, "b")
+    start_post_copy_phase(source, destination)
+    destination.write(0, "c")
+    assert destination.read(1) == "b"
+    assert source.get_migration_status() == "postcopy-active"
+    complete_post_copy(source, destination)
+    assert destination.read(0) == "c"
+
+
+@pytest.mark.parametrize("front_end, qemu_version, names", [
+    *[("nbd", version, names) for version in (7, 10) for names in ("gateway0", "gateway1", "nodes")],
+    ("vhost-user", 10, "gateway1"), ("vhost-user", 7, "nodes"), ("vhost-user", 10, "nodes")],
+    indirect=["qemu_version"])
+def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_version, names):
+    names = NODES if names == "nodes" else [names]
+    source, destination = start_pre_copy_phase(hosts)
+    source.write(1, "b")
+    cluster.kill(*names)
+    source.execute("migrate-start-postcopy")
+    if "gateway0" in names:  # QEMU's flush of the disk waits for the source's gateway.
+        cluster.start(*names)
+    wait_until(destination.is_running, "the guest runs")
+    complete_post_copy(source, destination)
+    if "gateway0" not in names:
+        cluster.start(*names)
+    destination.write(0, "c")
+    assert destination.read(1) == "b"
+
+
+@pytest.mark.parametrize("front_end, qemu_version, name", [
+    ("nbd", 10, "relay0"), ("vhost-user", 10, "gateway0"),
+    *[pytest.param(*values, marks=LOSES_GUEST) for values in [
+        ("nbd", 10, "relay1"), ("nbd", 7, "relay0"), ("vhost-user", 7, "gateway0"),
+        ("vhost-user", 7, "gateway1")]]], indirect=["qemu_version"])
+def test_source_runs_on_after_a_failed_post_copy_switchover(cluster, hosts, qemu_version, name):
+    source, destination = start_pre_copy_phase(hosts)
+    source.write(1, "b")
+    cluster.kill(name)
+    if name == "gateway0":  # The restart has lost the dirty log.
+        cluster.start(name)
+        source.write(2, "c")
+    source.execute("migrate-start-postcopy")
+    wait_until(lambda: source.get_migration_status() in ("failed", "postcopy-paused"),
+               "the switchover has failed")
+    if source.get_migration_status() == "postcopy-paused":
+        raise LostGuestError(destination.wait_for_exit())
+    wait_until(source.is_running, "the source runs")
+    source.write(0, "d")
+    assert source.read(1) == "b"
+
+
+@on_vhost_user
+def test_missing_page_delays_only_its_own_device(cluster, hosts, create_volume, qemu_version):
+    with cluster.edit_config("gateway1") as config:
+        config["gateway"]["threads"] = 1
+    hosts.restart_gateway("gateway1")
+    other_vm = hosts.start_qemu(
+        get_vm_arguments(cluster, create_volume(name="other").name, "vhost-user", "gateway1"))
+    source, destination = start_pre_copy_phase(hosts)
+    start_post_copy_phase(source, destination)
+    destination.write(1, "b")
+    requests = submit_requests_for_missing_pages(destination)
+    for block in range(8):
+        other_vm.write(block, "x")
+    assert not set(requests) & set(destination.list_completions())
+    complete_post_copy(source, destination)
+    assert_requests_used_arrived_pages(destination, requests)
+
+
+@on_vhost_user
+@pytest.mark.parametrize("qemu_version, steps", [
+    (7, "migrate kill start switch"), (10, "migrate kill start switch"),
+    (10, "migrate kill switch start"), (10, "kill migrate switch start"),
+    (7, "migrate switch kill start"), (10, "migrate switch kill start"),
+    (7, "migrate switch reload pause"), (10, "migrate switch reload pause")],
+    indirect=["qemu_version"])
+def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, steps):
+    source, destination = start_destination(hosts)
+    for step in steps.split():
+        if step == "migrate":
+            start_migration(hosts, source, destination)
+        elif step == "switch":
+            start_post_copy_phase(source, destination)
+        elif step == "kill":
+            cluster.kill("gateway1")
+            wait_until(lambda: not destination.is_connected(), "QEMU has disconnected")
+        elif step == "start":
+            cluster.start("gateway1")
+            wait_until(destination.is_connected, "QEMU has reconnected")
+        elif step == "reload":
+            os.kill(cluster.get_pid("gateway1"), signal.SIGUSR2)
+            cluster.wait_until(lambda: "resuming 1 connections" in cluster.read_log("gateway1"),
+                               "the gateway has restarted in place")
+        else:  # QEMU sends the memory table again.
+            destination.execute("stop")
+            destination.execute("cont")
+    destination.write(1, "b")
+    requests = submit_requests_for_missing_pages(destination)
+    assert hosts.read_block(2, "--live", "--gateway", "gateway1") == "\0"
+    assert not set(requests) & set(destination.list_completions())
+    complete_post_copy(source, destination)
+    assert_requests_used_arrived_pages(destination, requests)
+    # After the migration, a hole is not a missing page.
+    punch_hole(destination, READ_BUFFER)
+    destination.wait_for(destination.submit_read_into(1, READ_BUFFER))
+    assert destination.read_character(READ_BUFFER) == "b"
