@@ -97,7 +97,8 @@ def test_destination_writes_during_post_copy(hosts, qemu_version):
 
 
 @pytest.mark.parametrize("front_end, qemu_version, names", [
-    *[("nbd", version, names) for version in (7, 10) for names in ("gateway0", "gateway1", "nodes")],
+    *[("nbd", version, names) for version in (7, 10)
+      for names in ("gateway0", "gateway1", "nodes")],
     ("vhost-user", 10, "gateway1"), ("vhost-user", 7, "nodes"), ("vhost-user", 10, "nodes")],
     indirect=["qemu_version"])
 def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_version, names):
