@@ -53,7 +53,7 @@ Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arg
   if (IsJsonOutput()) {
     PrintJson({{"volume", arguments.volume_name}, {"name", name}});
   } else {
-    fmt::print("Volume {} has no attachment {}\n", arguments.volume_name, name);
+    fmt::print("Volume {} no longer has the attachment {}\n", arguments.volume_name, name);
   }
   return {};
 }

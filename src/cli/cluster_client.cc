@@ -200,7 +200,7 @@ Result<GatewayRecord> ClusterClient::FindGateway(std::string name, const VolumeL
   }
   if (!is_live) fmt::print(stderr, "note: gateway '{}' is not running\n", record.name);
   if (!may_use_volume(record)) {
-    fmt::print(stderr, "note: gateway '{1}' needs a grant: walbd volume attach {0} --to {1}\n",
+    fmt::print(stderr, "note: gateway '{1}' needs a grant: walbd volume grant {0} --to {1}\n",
                layout.name, record.name);
   }
   return record;

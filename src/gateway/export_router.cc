@@ -218,7 +218,7 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
   if (IsGranted(*layout)) co_return layout;
   co_return MakeError(
       ErrorCode::kPermissionDenied,
-      "volume {0} is not granted to gateway {1}; run `walbd volume attach {0} --to {1}`",
+      "volume {0} is not granted to gateway {1}; run `walbd volume grant {0} --to {1}`",
       name.volume_name, confined_name_);
 }
 

@@ -299,7 +299,7 @@ class Decider {
     }
     if (session_.has_attached || !settings_.IsBeingDetached(gateway_name)) return {};
     return Refuse(RefusalReason::kInUse,
-                  "volume {0} is being detached from gateway {1}; `walbd volume attach {0} --to "
+                  "volume {0} is being detached from gateway {1}; `walbd volume grant {0} --to "
                   "{1}` cancels that",
                   name_, gateway_name);
   }

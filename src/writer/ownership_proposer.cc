@@ -63,7 +63,7 @@ Status OwnershipProposer::CheckRejections() const {
       })) {
     return MakeError(
         ErrorCode::kPermissionDenied,
-        "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
+        "volume {0} is not granted to gateway {1}; run: walbd volume grant {0} --to {1}",
         layout_.name, options_.owner_name);
   }
   // The stop of a LeaveCommand would count as its completion.

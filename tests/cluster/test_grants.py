@@ -26,12 +26,12 @@ def cluster(new_cluster):
 
 
 def grant(cluster, volume, gateway):
-    cluster.run("volume", "attach", volume.name, "--to", gateway)
+    cluster.run("volume", "grant", volume.name, "--to", gateway)
 
 
 def assert_refused(volume, gateway):
     assert_fails(run_command("qemu-io", "-f", "raw", "-c", "read 0 512", volume.get_uri(gateway),
-                             check=False), f"walbd volume attach {volume.name} --to {gateway}")
+                             check=False), f"walbd volume grant {volume.name} --to {gateway}")
 
 
 def list_visible_volumes(cluster, gateway):
@@ -107,7 +107,7 @@ def test_hypervisor_needs_only_its_gateways_certificate(cluster, create_volume):
         result = run_as(cluster, "gateway1", "volume", "attach-args", volume.name, "--front-end",
                         front_end)
         assert result.returncode == 0 and "/gateway1/" in result.stdout, result
-    assert f"walbd volume attach {volume.name} --to gateway0" in (
+    assert f"walbd volume grant {volume.name} --to gateway0" in (
         run_as(cluster, "gateway0", "volume", "uri", volume.name).stderr)
 
 

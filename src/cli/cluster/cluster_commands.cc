@@ -44,7 +44,7 @@ CLI::App& AddClusterSubcommand(
 
 void AddAllVolumesFlag(CLI::App& command, ClusterArguments& arguments) {
   command.add_flag("--all-volumes", arguments.issue.reaches_all_volumes,
-                   "Trust a gateway with every volume, without `walbd volume attach`");
+                   "Trust a gateway with every volume, without `walbd volume grant`");
 }
 
 void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {

@@ -23,7 +23,7 @@ void NoteIfGrantIsUnneeded(ClusterClient& client, const std::string& gateway_nam
              gateway_name);
 }
 
-Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
+Status RunGrant(ClusterClient& client, const GrantArguments& arguments) {
   const GrantVolumeOperation grant{arguments.name, arguments.gateway_name.value_or("")};
   const Result<VolumeLayout> layout = client.Execute(grant);
   if (!layout) return std::unexpected(layout.error());
@@ -50,14 +50,15 @@ Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
 
 void AddGrantCommands(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<GrantArguments>();
-  CLI::App& attach = *volume.add_subcommand("attach", "Grant a volume to a confined gateway");
+  CLI::App& grant = *volume.add_subcommand("grant", "Let a confined gateway use a volume");
+  grant.alias("attach");  // Its name up to release 0.3.
   CLI::App& detach = *volume.add_subcommand("detach", "End a volume's grants");
-  SetClusterAction(command_line, attach, arguments, RunAttach);
+  SetClusterAction(command_line, grant, arguments, RunGrant);
   SetClusterAction(command_line, detach, arguments, RunDetach);
-  for (CLI::App* command : {&attach, &detach}) {
+  for (CLI::App* command : {&grant, &detach}) {
     AddVolumeName(*command, arguments->name);
   }
-  attach.add_option("--to", arguments->gateway_name, "The gateway that may use the volume")
+  grant.add_option("--to", arguments->gateway_name, "The gateway that may use the volume")
       ->type_name("GATEWAY")
       ->required();
   detach.add_option("--from", arguments->gateway_name, "Only this gateway (default: all)")
