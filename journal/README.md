@@ -57,6 +57,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Post-copy with a vhost-user disk](post-copy.md)
 - [Porting the tests of VMs to versions and holders](vm-test-port.md)
 - [The vhost-user back end](vhost-user.md)
+- [The NBD server's options, limits and deviations](nbd-protocol.md)
 - [Keeping an old NBD connection's writes from landing after a reconnect](nbd-reconnect.md)
 - [Restarting a gateway without closing its clients' sockets](gateway-restart.md)
 - [Writes that are executed twice](resubmitted-writes.md)

@@ -96,3 +96,45 @@ the parent's reads or the machine cause the rest is not known.
 
 The fleet load on fresh clones reached 51% of the closed loop on full volumes. A part of that is the first write to each page of tmpfs, which any new volume pays. Against new volumes that are no clones,
 whose reads are holes, three alternating runs of 2 s with 30% reads gave 93%, 69% and 74%.
+
+## Details as of release 0.4
+
+### What a clone is
+
+A clone has its own three replicas, which are placed, repaired, moved and resized like any volume's. It has the parent's device class, and takes the
+options of `volume create`. It may have snapshots and clones, up to four *ancestors* deep.
+
+| Request | Effect |
+|---|---|
+| A write | Goes only to the clone's replicas. A write of part of a block first reads that block |
+| A read of a block that the clone has not written | The gateway reads it from one replica of the parent, which is a second round trip. It keeps such blocks for all clones in a cache of `clone_cache_size` |
+| A discard | The blocks read as zeros. **Where an ancestor has data, the gateway writes zeros**, which takes the time and the space of a write. So trim an image before its snapshot |
+
+A clone reserves its full size. Like any thin volume it allocates whole extents on a raw device.
+
+| | |
+|---|---|
+| The parent's snapshot and volume | They cannot be deleted, even with `--force`. The error names the clones. The volume cannot be renamed until that snapshot is deleted |
+| Health | A clone is `unavailable` while an ancestor has no replica that can serve reads. Its reads of inherited blocks wait meanwhile. `node safe-to-stop` lists it with an ancestor that would lose its quorum |
+| etcd | A gateway needs it for an ancestor only when none of the replicas that it knows answers. `catalog rebuild` restores the dependence |
+| A confined gateway | Its grant of a clone lets it read the ancestors' snapshots, and nothing else of those volumes. That ends within 60 s after every replica of the clone that it reaches has learned of the grant's end. The nodes' clocks must differ by less than 30 s |
+| `volume verify` | Compares only the clone's own blocks |
+
+### Rollback
+
+```sh
+walbd volume rollback db0 --snapshot monday
+```
+
+It writes back the blocks that have changed since the snapshot, so its time follows their number. All snapshots remain, also newer ones, and so does the volume's size.
+The changes since the last snapshot are lost: take one first to keep them. On a terminal the command asks for confirmation.
+
+| Event | Effect |
+|---|---|
+| The volume is attached, read-only or being handed over | The command is refused |
+| A guest was saved before the rollback | Its restore is refused as outdated |
+| The command or any node fails | No client sees a partial rollback. The volume is `unavailable` until a controller has finished it, which starts after 10 s, or until the command is run again |
+| It cannot finish, because the snapshot is lost or damaged on all replicas | Roll back to another snapshot. Or `volume rollback NAME --abandon` admits clients to the mixed content |
+| `volume force-recover` from a replica that was behind | The volume may have a part of the rollback. Run the command again |
+
+The [journal](clones.md) has the design.

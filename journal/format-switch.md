@@ -51,3 +51,51 @@ can start with, and the test for extensions compiles away for a type that has no
 Checking a node's record at every lease renewal, to notice a restore that caused no failed request,
 raised an idle node's etcd requests from at most 19 a minute to 34. Only a record that has changed under
 its lease can be older in a snapshot that has the lease, so only such a record is checked.
+
+## Details as of release 0.4
+
+### The format version
+
+A cluster has one format version, for its messages, disks and etcd records.
+
+| Release | Runs at versions | Opens data of versions | A new cluster starts at |
+|---|---|---|--:|
+| 0.1 | 1 | 1 | 1 |
+| 0.2 | 1 and 2 | 1 and 2 | 2 |
+| 0.3 | 1 to 3 | 1 to 3 | 3 |
+| This one | 3 and 4 | 1 to 4 | 4 |
+
+The version rises to 4 by itself, 10 s after the last process has this release. That is *the switch*.
+
+| | Before the switch | After it |
+|---|---|---|
+| Stored data | Version 3 | Version 4 |
+| The features that `status` lists as `Waiting` | Off. A command that needs one fails, and names what holds the switch back. | On |
+| Going back to release 0.3 | Restart any process with it. | Not possible |
+| Servers and commands of release 0.3 | They work. | They exit with an error and change nothing. Stores close the connections of those that are running. |
+
+`walbd status` shows each process's release, and what the switch waits for:
+
+```
+Format:      version 3
+Release:     0.3.0-dev: node2, gateway1 (down)
+Release:     0.4.0-dev: controller0, node0, node1, gateway0
+Upgrade:     version 4 waits because
+             node node2 runs release 0.3.0-dev (restart it with this release)
+             gateway gateway1 is down (start it with this release, or run `walbd gateway remove gateway1`)
+Waiting:     VM migration with attachment records, detection of a damaged last journal batch, detection of a restored catalog
+```
+
+A process that is down holds the switch back, whichever release it ran last, until it is started or
+removed with `node remove`, `gateway remove` or `controller remove`. A removed gateway needs a new
+certificate to return. To keep a downgrade possible, leave one gateway or controller at release 0.3.
+
+### Special cases
+
+| Case | Result |
+|---|---|
+| A `volume import` or `export` of an earlier release runs during the switch | It waits and logs the refusal. Interrupt it, delete an incomplete volume, and run it again with this release. |
+| A node of an earlier release that was removed while it was cut off returns | Its stores count as failed until it is restarted with this release. |
+| A node is cut off from etcd during the switch | Its stores serve at version 3, and switch when it reconnects. |
+| etcd is lost during the upgrade | It starts again at the version that the cluster was created with, and at least at 3. Running processes register again and hold the switch back as before. One that is down is forgotten. |
+| etcd is lost after the switch, or restored from before it | A controller or `catalog rebuild` returns it to the stores' version as soon as one node has registered. The stores refuse the earlier release throughout. |

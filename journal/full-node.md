@@ -58,3 +58,35 @@ On tmpfs half of the node's time is page faults in its shared mapping. A shard u
 Scattered writes still take a whole extent from the eighth on ([sparse files](sparse-files.md)). With fio on ext4, 19 writes for each 4 MiB ran at 15,000 to 37,000 a second into
 holes and 19,000 to 49,000 into preallocated space, in four runs each, so speed is a weak reason. The strong one is that staying within twice the bytes means preallocating at the 508th write.
 An extent can then stay in 500 pieces for good, and deleting 47 MiB in 7,741 pieces took 14 s.
+
+## Details as of release 0.4
+
+### Sizing for 600 nodes and 40,000 volumes
+
+The volumes have 100 GiB and three replicas, and each node is to absorb 150,000 writes/s of 4 KiB.
+"Measured" figures are from 600 machines with nearly empty volumes and a
+light load, or from one full node on a test device. **No run has used such drives, or combined that size with that
+rate**, so the rest is extrapolated.
+
+| Storage node | Provide | Basis |
+|---|---|---|
+| Capacity | 22 TiB | Computed: 200 replicas reserve 19.5 TiB, and rebuilding a rack adds 3.5%. The rest is margin. |
+| Disks | 4 NVMe drives, one store each | Computed: together they take 0.7 GB/s of synchronous journal writes (up to 1.2 with 4 KiB sectors), 160,000 random writes/s, and 50,000 reads/s while the checksums are cold. |
+| Endurance | 115 TB a day in all: 5.2 drive writes a day at 22 TiB, or 3.7 on four drives of 7.68 TB | Computed from 2.14 device bytes per byte, measured with 512-byte sectors, for 150,000 writes/s all day. It is proportional to the mean rate, and up to 40% more with 4 KiB sectors. |
+| Cores | 8 | Measured: 3.8 cores at 150,000 writes/s, on the test device and loopback. Real drives and networks cost more. |
+| Memory | 48 GiB | Computed from the budget: 1.25 GiB per TiB allocated, plus 2.25 GiB a store, is 34 GiB. The checksums take 20 GiB of it. |
+| Network | 10 Gbit/s, better 25 | Computed: the writes bring in 5 Gbit/s, the reads send 0.7, and a rebuild takes what is idle. |
+| Racks | 30 of 20 nodes | Measured. With fewer than 3, one rack's loss stops volumes. |
+
+| Other | Provide | Basis |
+|---|---|---|
+| Gateway cores | 1 per 7,500 writes/s | Measured on loopback: [about 130 µs a write](cost-of-fixes.md#every-run) on shallow, encrypted connections. In an earlier release, deep queues cost a fifth as much as shallow ones. |
+| Gateway memory | `memory_limit`, 1 GiB by default, plus at most 0.5 MiB per busy connection | Computed from the limits. 200 volumes with full queues and no quorum took 573 MiB. |
+| VM host's network | 1 Gbit/s per 10,000 writes/s | Computed: three copies. |
+| Control machines | 3 with 4 cores, 8 GiB and an SSD | Measured: etcd takes 1 core and 0.5 GiB while all nodes are written. For 2,000 nodes, provide 8 cores. |
+| etcd's descriptor limit | 10,000 | Measured: 1,442 in use, about two per node and gateway. |
+
+A lost node's 200 replicas are rebuilt on up to 200 other nodes at once. With full volumes, each copy of
+100 GiB takes 4.3 minutes if the budget allows 400 MiB/s, after the 10 minutes of
+`node_down_timeout_seconds`. That is extrapolated from
+rebuilds of 2 GiB a node.

@@ -78,3 +78,28 @@ The rest is the exec and the start (38 to 48 ms), the lookups and three round tr
   After SIGKILL of every process with `--volatile-cache`, the first write completed 0.47, 0.56 and 0.63 s after `dev up` began, against 7.6 to 7.7 s in release 0.3 and through another gateway.
 - **A lookup that timed out** refused its NBD client, although etcd was only overloaded. It is now repeated for 30 s. A refused connection to
   etcd still fails at once.
+
+## Details as of release 0.4
+
+### Restarting a gateway in place
+
+```sh
+systemctl reload walbd-gateway     # or: kill -USR2 PID
+```
+
+A gateway of this release or later then runs the executable that is now at its path, with its current configuration, and keeps its
+process id and its clients' connections. Requests wait for a few tenths of a second, and a new client cannot connect meanwhile.
+It also keeps its connections to the stores, unless its format version, certificate, CA file, `threads` or encryption has changed. Each costs a handshake otherwise.
+SIGUSR2 kills a gateway of release 0.3.
+
+It first runs that executable's `gateway --check`. If that fails or takes over 10 s, as it does without etcd, the gateway logs
+`continues without a restart` and nothing changes. Otherwise it logs `resuming N connections`. The command returns before either.
+
+These connections close, as in an ordinary restart:
+
+| Connection | Condition |
+|---|---|
+| Any | Its requests do not complete within 1 s, as without a quorum. The other clients wait for that second. |
+| NBD | It uses TCP or TLS, is negotiating, or belongs to a fenced VM or to a plain client at a handover's destination. |
+| NBD | Its volume has become read-only or writable since it connected, or another session attaches the volume during the restart. |
+| vhost-user | Its guest is migrating or being saved. That operation fails, and the guest keeps running. |

@@ -59,3 +59,126 @@ Each is a patch in `tests/mutations/`. The counts are of seeds 1 to 300, a third
 | `lost-state-counts-as-new` | 3 |
 | `save-keeps-version` | 2 |
 | `version-is-saved-after-commit` | 1 |
+
+## Details as of release 0.4
+
+### Attachments
+
+**A volume belongs to one VM at a time.** When a VM first uses the disk, the replicas record its gateway and its
+process as a *holder* of the volume. Until that *attachment* ends, every other VM and NBD client is refused, on the
+same host too, and so are `volume delete`, `export` and `set --read-only`. The exceptions are a
+migration's destination, and readers.
+
+| Event | The attachment |
+|---|---|
+| QEMU exits or is killed, also after a save | Ends. |
+| The disk is unplugged: `device_del` on vhost-user, `blockdev-del` on NBD | Ends. If QEMU is disconnected at that time, it ends with the process. |
+| A connection drops, the gateway stops, or the host is cut off or dead | Stays, for any length of time. |
+| The gateway starts | Ends if the process is gone or the host has rebooted. Otherwise stays. |
+| Another process of the same guest writes, as after a migration | Passes to that process. |
+| `volume takeover` or `volume detach --force` | Ends. The VM is *fenced*, and never gets the volume back. |
+
+`walbd volume info` shows the holders and the VMs that wait. A waiting VM fails `walbd status --check` and fires
+an alert. `status` also lists a VM that has not reconnected. QEMU's NBD client reconnects only for a request,
+so an idle guest appears there after a gateway restart.
+
+```
+Attachment:  host1 (VM process 4242), which has not reconnected
+Waiting:     host2 (VM process 977): volume vm1 is attached by host1 (VM process 4242); ...
+```
+
+#### Plugging a disk again
+
+After a gateway restart or a dropped connection, a second disk of the same volume looks like the first one's
+reconnect. So a disk that is unplugged afterwards attaches again only if the volume has had no other writer. Otherwise the VM needs the new
+export name with `+N` that the refusal names:
+
+```sh
+walbd volume attach-args vm1 --front-end nbd --format libvirt | sed -E 's/@[0-9a-f]{16}/&+1/' >disk.xml
+```
+
+#### Which clients are VMs
+
+The gateway identifies a VM by the process at the other end of its Unix socket, so a second QEMU with the
+same arguments is another VM. The output of `attach-args` always makes a VM.
+
+| Client | Is |
+|---|---|
+| vhost-user | A VM |
+| NBD, with the volume's id in the export name | A VM. On TCP it is refused, because its process is unknown. |
+| NBD on a Unix socket, if `/proc` shows the gateway that it runs `qemu-system-*`, `qemu-kvm` or `kvm` | A VM |
+| Either, with `:NAME` after the id | A named attachment |
+| Any other NBD client | A plain client, which has a volume only while it is connected |
+
+- Run the gateway and its relay in one PID namespace, which is the VMs' or encloses it, and let them read `/proc`. Otherwise they refuse a VM
+  with the arguments of `attach-args`, and take a QEMU whose NBD export name lacks the volume's id for a plain client.
+- Let QEMU open the socket itself. Behind a proxy, all VMs look like one, so give each a named attachment.
+
+#### Named attachments
+
+A client without a usable process, such as the kernel's NBD driver or a VM behind TCP or a proxy, gets the same exclusion from a name:
+
+```sh
+walbd attachment create db0 job-17 --gateway host1    # grants db0 to host1, and prints the export name db0@ID:job-17
+walbd volume uri db0 --attachment job-17              # on host1; attach-args has the option too
+walbd attachment delete db0 job-17                    # fences it, also if host1 is dead
+```
+
+The attachment holds the volume until `delete`, connected or not. Both commands are idempotent, so an orchestrator can repeat them.
+A name has one connection at a time, and a new one replaces the old. For a migration, create the destination's with
+`--predecessor job-17`. That *successor* reads while its predecessor writes, and its own first write ends the predecessor.
+Nothing checks a guest's version here: the orchestrator vouches for its state.
+
+#### The gateway's list of VMs
+
+The gateway keeps a file for each VM in `state_directory`, with the version of each disk. While it cannot
+write there, `walbd status` says so, and it refuses new VMs.
+
+If the files are lost, a running VM keeps the volumes that record it as a holder. Any other volume that was ever written is refused until that VM is restarted.
+
+In two cases an attachment stays although its VM is gone. End it with `volume detach NAME --from GATEWAY --force`.
+
+- The files were lost, and the VM exited while the gateway was down. Starting another VM on that gateway
+  ends this attachment too.
+- The host rebooted, and its machine id or its network cards' addresses changed. The gateway cannot tell
+  that from a clone of a host that still runs.
+
+### When a step fails
+
+After a switchover, the source and the destination both hold the volume, and the first to write keeps it. The other must be stopped.
+A cancelled or failed migration needs no cleanup.
+
+| Event | Result | Action |
+|---|---|---|
+| The VM has no object | The migration fails, and the VM keeps running. A save succeeds, but its restore is refused. The destination's gateway logs why. | `walbd domain enable-vmstate`, or `--unverified` for a saved state |
+| The relay has restarted | QEMU does not reconnect, so migrations and saves fail, and the VM keeps running. `walbd status` lists it. | `walbd domain enable-vmstate`, or `object_del walbd` and `object_add` |
+| The destination has no grant | Its QEMU fails to start. | `walbd volume attach` |
+| The destination's gateway or the volume's quorum is away at the switchover | The migration completes. The guest's requests wait, and the first one is checked. | None |
+| The source's gateway is down at the switchover | A VM with only NBD disks migrates. Otherwise QEMU waits up to 20 s for the gateway, and then the migration fails and the VM keeps running. | Repeat it. |
+| The source's gateway restarts during pre-copy, with a vhost-user disk | The migration fails, because QEMU has lost track of changed memory. The VM keeps running. | Repeat it. |
+| Another client has written since the save | The restore fails and names the volume. | Boot the guest. |
+
+QEMU reports a refusal at the source without its reason. `journalctl -u walbd-vmstate-relay` has it.
+
+### Downtime
+
+The version check adds 8 to 14 ms. These are medians of the `downtime` of QEMU's `query-migrate`, with `return-path`, over 11 migrations of a writing
+256 MiB guest. Each cell has three runs, alternating with the other release. QEMU 7.2 emulated the guest, and one 32-core VM ran everything on tmpfs, at a
+load average of 70 to 90. An idle machine has not been measured.
+
+| Front end | Release 0.3, with a handover | This release |
+|---|--:|--:|
+| vhost-user | 20, 18 and 11 ms | 30, 32 and 24 ms |
+| NBD | 13, 16 and 13 ms | 21, 26 and 25 ms |
+
+### Limits
+
+- Post-copy needs NBD disks, because the vhost-user front end does not support it. A source cannot resume after a post-copy switchover, so
+  a refusal at that point loses the guest's memory: a dead relay, a gateway that hangs at the source, or a takeover. The volume stays intact.
+- A QEMU that is a plain NBD client, as on TCP, cannot migrate to a Unix socket (known issue).
+- A QEMU with `-incoming` whose guest arrived without the object, and without a disk of this gateway, counts as incoming for good.
+  Hot-plugging a volume into it needs `--unverified`.
+- A VM can have only one `dbus-vmstate` object.
+- If only the destination's QEMU has the object, the migration completes and the guest cannot write until `--unverified` admits it.
+- QEMU 7.2 writes a qcow2 image's persistent bitmaps and lazy refcounts after it has taken the version. Such a disk needs `--unverified`.
+  Raw disks, default qcow2 images and QEMU 10 are unaffected.

@@ -36,3 +36,19 @@ sent replicas the layout that they had *passed* to etcd, which has the previous 
 fail at once: the replica accepts it by role, passes it to its writer, and only a third, lagging replica
 refuses it. They now send the returned layout, and the simulator's convergence check verifies the
 signature in etcd and on every replica.
+
+## Details as of release 0.4
+
+### Layout signatures
+
+A layout holds a volume's name, size, members, settings and grants. A gateway presents it when it attaches, and
+a replica that has an older one adopts it only if its signature is valid. Otherwise the replica refuses
+the attach with `invalid layout signature`, logs one error and counts `replica.invalid_layout_signature`.
+
+Administrators and controllers sign a layout as they write it to etcd. The signature is 16 bytes of
+HMAC-SHA-256 under `layout-key.pem`, which nodes hold too. Never copy that file to a gateway or an NBD
+client. A process reads it once, at its start.
+
+A replica takes a layout directly from an administrator or controller without this check. If keys
+differ, or a record was signed before the CA was replaced, a replica that missed a change therefore
+rejoins when a controller has sent it the layout.

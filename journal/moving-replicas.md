@@ -140,3 +140,44 @@ Moves have their own limit, 4 a node, and start only on nodes that take part in 
 and balancing wait for 60 s without a change of nodes, an outage, a maintenance, a replacement of a lost
 replica, or a change of over 1% in the number of volumes between surveys. Such changes delay them by at most 5 minutes in a row. Such a replacement also
 cancels the balancing moves that are still copying.
+
+## Details as of release 0.4
+
+### Draining
+
+```
+$ walbd node drain node3 --wait
+200 replicas left, 4 being copied (310.5 GiB to go)
+...
+Drained node3: no replica is left
+```
+
+A draining node gets no new volumes, and its replicas move to other nodes, `max_moves_per_node` at a
+time. Each volume keeps three current replicas throughout. The replicas of a draining node that does
+not answer are replaced at once, like lost ones, and so are those that are
+too slow.
+
+`drain` refuses if the other nodes cannot take every replica of every draining node, or only by
+putting two replicas of a volume in one rack. `--force` starts it anyway, and moves what fits. Without it, a drain that
+has started waits rather than add a shared rack.
+
+A replica waits while another replica of its volume is not current or is on a node in maintenance.
+It also waits while a block is unreadable on one replica and intact on no other. The new replica's node logs that block. To give it up, overwrite or discard it.
+A replaced one counts until it is deleted, which waits until its volume is healthy.
+The progress line then ends with `blocked:` and the cause. With `--json` the fields are `nodes`,
+`drained`, `remaining_replica_count`, `moving_replica_count`, `remaining_copy_bytes` (of the moving
+replicas) and `blocker`.
+
+The node stays draining, also across restarts, until `node undrain` or `node remove`. `undrain`
+abandons the copies in progress. `remove` refuses a node that holds a replica or is running; the lease
+of one that crashed lasts another 10 s. A removed node that is started again joins as a new one.
+
+### Draining one disk
+
+```sh
+walbd node drain node3 --store 10.0.0.3:7001 --wait
+```
+
+`--store` takes the store's address, as `node list` prints it, or its id. The node must have several stores. The rules of a drain apply, and the replicas may also move to the node's other
+stores. Then stop the node and replace or remove the disk. The drain belongs to the store's id, so a new disk at the same address is not draining.
+`node undrain node3 --store ADDRESS` ends it. Both need format version 4.

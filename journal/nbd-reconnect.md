@@ -74,3 +74,64 @@ same segment, and option 2 sees it. The test now queues 4 MiB behind the write.
 ## Limit
 
 A client that never closes the old connection is two concurrent writers.
+
+## Details as of release 0.4
+
+### Sessions
+
+A *plain client* is one that is not a VM, such as `qemu-img`, `nbdcopy`
+or fio. All plain clients of a volume on one gateway share a session. The first connection attaches the volume,
+and the last one to close releases it. In between, the gateway accepts up to 256 connections, and VMs
+and other gateways are refused.
+
+| Situation | Behavior |
+|---|---|
+| The volume has no quorum, or a journal is full | Attaching and requests wait. They do not fail. |
+| A request has waited 1 s | The gateway logs it and what it waits for, then again every 10 s. |
+| A VM or another gateway has the volume | The attach is retried for 2 s, then refused with the owner's name. A handover admits one more gateway. |
+| The last connection closes while a replica lags | The volume is released when that replica has caught up, has made no progress for 50 ms, or after 0.5 s. |
+| The last connection closes with requests outstanding | The volume is released when they complete, or after 10 s. Each of these writes may or may not take effect. A read-only client's requests that wait for a rate limit are dropped. |
+| The gateway dies, or is silent for about 6 s | Another gateway can attach the volume, unless a VM has it. |
+| The nodes restart, or resume after a pause | The session has 2 s to reach them again, or 7 s after a crash. New clients, `volume delete`, `detach` and `set --read-only` wait for that long. Clients of the session's own gateway do not, if that has restarted too. |
+| The volume becomes read-only with writes in flight | All connections close, without replies to those writes. |
+| Another session has taken the volume over | All connections close, without replies to their outstanding requests. |
+| etcd is unreachable | An attached volume works and accepts connections, each delayed by up to 250 ms. Other volumes cannot be opened, and none can be listed. An open waits for up to 30 s while etcd's requests time out. |
+| The gateway restarts in place | Connections on Unix sockets stay open. |
+| The volume grows | New connections see the new size. Open ones may use it. |
+| The volume has a rate limit | Requests wait. They do not fail. |
+
+#### Reconnecting
+
+A client may close its connection, connect again and resend its unanswered requests. QEMU does so
+when `reconnect-delay` is set. A write of the old connection never lands over a write of the new one
+(R11 in guarantees.md): the gateway drops the old connection's unread requests, and
+starts the new connection when the old one's outstanding requests have completed.
+
+NBD has no session identifier, so **the client must close the old connection first**. Two open
+connections are two concurrent writers. So a client that reconnects through a proxy or a tunnel needs a name with
+one connection. Under any other name, a proxy that stalls can forward an old write after the new connection's writes, and the close only after that.
+TCP delivers a close only after the bytes before it, so the gateway also looks the client's socket
+up in the kernel (`NETLINK_SOCK_DIAG`). A sandbox around the gateway must allow that.
+
+A close from another host can be delayed for any time. So when a connection opens, the next write of
+each older TLS connection waits until its client's kernel has acknowledged an empty TLS record.
+That takes a round trip plus a delayed acknowledgement (40 ms on Linux). A remote client that
+vanishes keeps its connection, and so the volume, for a minute.
+
+#### One connection
+
+A VM's disk, a named attachment and `NAME@single` do not advertise `CAN_MULTI_CONN`. A new writable connection under such a
+name closes the older one, whose unread requests are dropped, and starts when that one's outstanding requests have
+completed. So the order of writes holds even if the gateway never sees the client's close.
+
+Two clients that share such a name displace each other at every reconnect. Read-only connections, and plain clients
+of `NAME`, are not closed.
+
+#### A VM that has lost its volume
+
+QEMU flushes each disk when it pauses or exits, so such a VM's reconnect gets a connection that answers flushes.
+
+| Why it lost the volume | Its other requests |
+|---|---|
+| Another process of the same guest has written, as after a migration | Fail with `EIO`, so that a source with a qcow2 disk can exit. |
+| Any other cause, such as a takeover | Close the connection, and QEMU keeps them until its `reconnect-delay` ends. |

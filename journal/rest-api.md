@@ -48,3 +48,32 @@ would collide between local clusters, and a key in the generated configuration w
 
 We expected etcd to be the limit. It was the survey of each batch: a store's statistics walk its replicas. A nearly full cluster, and any failure for lack of stores, falls back to a fresh
 survey under the creation lock.
+
+## Details as of release 0.4
+
+### Conventions
+
+- **Errors** are `{"error": {"code", "message"}}`, with the codes of the command line. Act on the code: `already_exists`
+  and `conflict` both have status 409. An unknown path, parameter or field is `invalid_argument`.
+- **Repeat a request** on any controller after status 503 or 504, or a broken connection. Controllers keep no state. A `PUT` returns an existing object that
+  matches, and a `DELETE` of an absent one succeeds. Pass `id`, so that a late repetition cannot affect another volume of that name.
+- **Pages** have up to `page_size` elements, from 1 to 1,000 and by default 100. A volume that keeps its name during a listing appears exactly once.
+- **Limits:** a request has a header of 8 KiB and a body of 64 KiB, and must arrive within 5 s. Every operation answers when it has finished, and continues if its client disconnects. A controller has 1,024 connections, and closes one that is idle for 2 minutes.
+  Concurrent creations share their work, so use many connections for many volumes.
+
+### Speed
+
+`bench/api /dev/shm/api` ran 60 nodes, etcd and the client on 10 cores of a 32-core VM, with 40,000 volumes on tmpfs. Other work kept its load average near 80.
+Ranges are of three runs.
+
+| | Result |
+|---|--:|
+| Read one volume, median and p99 | 1.3 ms, 6.6–7.5 ms |
+| Create one volume, median | 6.5–6.7 ms |
+| Create the 40,000 on 64 connections, one run | 1,009 a second |
+| Create 2,000 more, with the 64 handshakes | 670–800 a second |
+| A page of 100 volumes | 24–25 ms |
+| A search of all labels, or `/v1/status` | 0.9–1.3 s |
+| p99 of 5,000 writes a second: alone, beside 1,000 reads a second, and beside 990 creations a second | 4.6–8.5 ms, 5.0–7.9 ms, 6.6–9.6 ms |
+
+The other work dominates the last row, so it cannot show an effect below a few milliseconds.

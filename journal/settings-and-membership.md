@@ -59,3 +59,59 @@ one that changed its members or size.
 
 Once the command has returned, the writer acknowledges no write before it has the new settings. One that
 attaches with older settings gets the newer ones first.
+
+## Details as of release 0.4
+
+### Rate limits
+
+```sh
+walbd volume create db0 --size 100G --iops 5000
+walbd volume set db0 --iops-burst 100000 --bandwidth 200M --bandwidth-burst 2G
+walbd volume set db0 --iops 0                       # removes the limit and its burst
+```
+
+| Option | Meaning |
+|---|---|
+| `--iops` | Requests per second. A read, write, discard, zeroing or allocation query of any size is one request. A flush is none. |
+| `--bandwidth` | Bytes per second, read and written together. At least 64 KiB. Discards and zeroing are free. |
+| `--iops-burst`, `--bandwidth-burst` | The requests or bytes that an idle volume saves up and may then use at full speed. It is never less than 100 ms at the limit, which is the default. |
+
+The gateway applies the limits to all the volume's connections together, on both front ends. A
+request over the limit waits in order of arrival, and never fails. A new session on the same gateway continues with the
+previous balance. An attached volume's gateway gets a change from the replicas, within a round trip of the
+command, and applies it without delaying any request. During a migration's switchover on vhost-user, waiting requests run at once,
+and their cost delays later ones. When a VM or a read-only client disconnects, its waiting requests are dropped.
+
+### Read-only
+
+| Scope | How | Use |
+|---|---|---|
+| Every client | `walbd volume set db0 --read-only`, or the same option of `create` and `import`. It is refused while the volume is attached. `--writable` undoes it. | Protects an image. |
+| One client | The export name `db0@ro`, which `volume uri --read-only` and `volume attach-args --read-only` print. | Copies a volume. It is refused while a VM may write, and such a VM is refused meanwhile. A client that can name `db0@ro` can also name `db0`. |
+| One client, beside a VM | The export name `db0@live`, which `--live` prints. | Inspects a running VM's disk on its gateway. The content changes meanwhile, so a copy is inconsistent. The connection closes when the attachment ends. A VM's disk then waits for the next attachment on that gateway. |
+
+The gateway advertises the export as read-only, and fails its writes, discards and zeroing. A
+connection that was opened read-only stays so after `--writable`.
+**A plain read-only client owns the volume like any other.** Up to 256 of them can share one gateway, other
+gateways are refused meanwhile, and the volume cannot be deleted. A plain client may write beside a plain reader.
+
+A read-only VM has an attachment, like any VM. It excludes writers and plain clients of other gateways, but
+read-only VMs on any number of hosts share a volume. The replicas record about 50 of them. A further one keeps no writer out, and is
+refused once the volume has been written.
+
+### Labels and names
+
+```sh
+walbd volume create db0 --size 100G --label tenant=acme --label tier=gold
+walbd volume set db0 --remove-label tier
+walbd volume list --label tenant=acme,tier!=gold    # `top` takes it too; a KEY alone tests its presence
+walbd volume rename db0 orders
+```
+
+A volume has up to 32 labels, of 1 KiB together. Keys have ASCII letters, digits and `._-/`, and values also `:@`.
+
+A rename keeps the id, the data, the snapshots and the grants. It is refused while the volume is attached, because gateways find
+a client's volume by name, and while it has a snapshot that has been cloned. The export name and the disk's serial number change with it.
+
+The replicas keep labels and names, so both survive a loss or a restore of etcd. A restore undoes a rename only if another record has the new name.
+Both need format version 4.

@@ -165,3 +165,49 @@ The cost for a volume without snapshots, whose target is 3% of the instructions,
 
 - The rate after a snapshot misses its target, and the latency rows need an idle machine.
 - An incremental export reads the discarded blocks too, 256 in a request, although they have no payload.
+
+## Details as of release 0.4
+
+### What a snapshot holds
+
+It holds every write that was acknowledged before `snapshot create` began, none that was submitted after the
+command returned, and in between a state that a power cut could have left. Data that is still in the guest's
+cache is not in it, so a database recovers from a snapshot as it does after a crash.
+
+Up to 64 volumes share one instant. Their writes wait for at most 4 ms. If the volumes do not all reach that instant in that time, the command
+tries again with three times the wait, up to 2 s.
+
+A snapshot never changes. Each replica has a copy. A resync, a replacement and a move copy the snapshots before they end, the
+scrub reads them, `volume verify` compares them, and a damaged block is repaired from a peer. A replica with a damaged snapshot makes its volume `degraded`.
+
+| Event | Effect |
+|---|---|
+| `snapshot create` fails or is interrupted | The snapshot is deleted. If that fails too, `snapshot list` shows it as not yet created. Repeat the command, or delete the snapshot |
+| `volume force-recover` | A snapshot that the survivor lacks is listed with 0 copies. Delete it |
+| `catalog rebuild` | The snapshots remain, with their names |
+| `volume delete` | Its snapshots are deleted too |
+
+### Space and speed
+
+The first change of a block after a snapshot makes each store copy the old 4 KiB, in the background. A discard of a whole extent
+copies nothing. Reads of the volume are not affected.
+
+| | |
+|---|---|
+| Space of a snapshot | The blocks that changed before the next snapshot, and 16 bytes for each, both rounded up to extents of 3.97 MiB. `snapshot list` shows it as `ALLOCATED`, and `status` and `volume info` show the sum |
+| Reservation | The newest snapshot reserves the bytes that the volume had allocated. `snapshot create` fails if a store cannot reserve them within its `overcommit_ratio` |
+| A full store | Writes that need a copy wait. No snapshot is dropped |
+| Deletion | It needs no free space. The space of the oldest snapshot returns at once. For another, the store first moves the blocks that the older one needs, at up to 200 MB/s |
+| Node memory | About 4 to 6 bytes for each preserved block |
+
+### What an import checks
+
+| Case | Result |
+|---|---|
+| The volume has no copy of the base | Refused |
+| The volume was written since the base | Refused. `volume rollback` discards those writes |
+| The volume is attached, read-only, a clone, or larger than the snapshot | Refused. A smaller volume grows |
+| The volume was imported from a raw image | Accepted if `volume export` wrote that image from the base, before it wrote the difference. The import reads the volume once to check that, and creates the base snapshot |
+| The file is damaged or truncated, or the command is interrupted | The volume returns to the base's content, and keeps a larger size. After `kill -9`, the next import or a controller does that, after 10 s |
+
+During an import the volume admits no client, and its snapshots no new one.

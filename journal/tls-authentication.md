@@ -73,3 +73,58 @@ attach. [Layout signatures](layout-signatures.md) prevent that.
 Release 0.1 had no revocation list ([the later design](gateway-confinement.md)), because 600 nodes would have to receive it reliably, and etcd separately.
 Short lifetimes without automatic renewal turn a forgotten task into an outage of every volume. The
 default is therefore 10 years, with a metric, an alert and renewal without a restart.
+
+## Details as of release 0.4
+
+### Roles
+
+A store checks the role for each message, and closes a connection that sends one it may not
+(`src/protocol/authorization.h`). A client accepts only a `node` as a store and only an `etcd` as etcd.
+
+| | `admin`, `controller` | `gateway` | `node` | `nbd-client` |
+|---|---|---|---|---|
+| Attach and write volumes | yes | granted ones | | through a gateway |
+| Read blocks and a store's status | yes | of granted volumes | yes | |
+| Fetch log entries, list and hash blocks | yes | | yes | |
+| Create and delete replicas, set layouts | yes | | | |
+| Read etcd | yes | `/walbd/`, except the audit log, the access policies and store progress | `/walbd/` | |
+| Write etcd | yes | Its own record and report of a lost catalog epoch | Node records, store progress, the certificate list and reports of a lost catalog epoch | |
+| NBD over TLS | `admin` | | | yes |
+
+etcd takes a certificate's common name for the user's name. A controller creates the users and
+enables etcd's authentication before it records the cluster's id, and nodes and gateways wait for that
+id (`src/metadata/access_policy.h`). Every 5 s it restores missing users and turns authentication on again. walbd speaks
+gRPC to etcd. The JSON gateway is disabled, because it cannot pass on a client's certificate.
+
+```
+etcdctl --cacert D/ca-cert.pem --cert D/cert.pem --key D/key.pem --endpoints https://HOST:2379 endpoint status
+```
+
+### Cost
+
+Handshakes run on a thread that does no I/O for volumes, and a burst of outgoing ones on up to four.
+Each has 5 s. A server has at
+most 1,024 in progress, and ends the oldest to admit another. The benchmark rows `write-tls` and
+`depth-1-tls` measure encryption (benchmarking).
+
+### Limits
+
+- An NBD client reaches every volume of each gateway that it can connect to. Any node can pose as another
+  node, rewrite its record, or revoke any certificate.
+- A gateway can read the names, sizes and members of all volumes in etcd, and with a certificate of release
+  0.1 every key of walbd. etcd does not end a watch that a gateway opened before its revocation,
+  until that member restarts.
+- The controller restores a volume's record from a replica that is ahead of etcd. A modified node can
+  therefore change the members, size and settings of a volume of which it has a replica. It holds the
+  layout key, so together with a gateway's certificate it can do so, and grant itself access, for any volume.
+- A modified gateway cannot change a layout, but it can ignore a volume's rate limits, read-only setting,
+  handover and VM attachment, which gateways enforce. It can take the replicas of the volumes that it reaches
+  out of service, and slow a store down with requests.
+- With `encrypt_local = false` on both sides, a same-host connection is not protected after its handshake. A local
+  user who takes the port of a stopped store could then relay a handshake and use the connection.
+- etcd admits every certificate of the cluster from its first start, or from a loss of its data, until
+  a controller has reached it. Without one, a running node starts to create the users after 7 to 14 s, and then enables authentication.
+  After a restore, etcd admits revoked gateways until a controller has reached it. Its roles cover keys,
+  users and membership. They do not stop a holder of a certificate from overloading it.
+- Debian 12's etcd has published bypasses of its roles (known issue).
+- Data on disks is not encrypted. Put a store on dm-crypt for that.

@@ -126,3 +126,104 @@ almost in order, so it hardly needs the table, and its commits were counted whil
 still up. Dropping the guest's page cache made things worse: the database then blocked on a read as
 soon as the quorum was gone. Counting commits a second after the power cut catches the second bug,
 with 1,689 commits seen and 1,521 recovered.
+
+## Details as of release 0.4
+
+### Attachment
+
+A connection attaches the volume when one of its queues first starts. The destination of a migration attaches
+when the guest's state arrives, and no request is served before that. Attaching needs etcd. If a new device does not
+learn its size, QEMU fails the start or the hot plug within 16 s. `GET_VRING_BASE` stops a queue, and is answered
+once every request that was in it has completed.
+
+The attachment outlasts stopped queues, as in a pause or a reboot of the guest, and a
+closed socket. vhost-user has no message for unplugging. A device counts as unplugged when, after a complete handshake
+and with all queues stopped, its back-end channel closes while its socket stays open. `device_del` does that.
+
+A named attachment has one writable device at a time, and a second one waits.
+
+#### A second VM waits
+
+A second VM is not refused as on NBD, because a handshake does not attach the
+volume. Its requests wait in the queues, and `walbd status` lists it. About every 10 s the gateway counts
+the event `vhost_user.device_waiting` and logs the cause:
+
+```
+volume db0: the vhost-user device of process 977 is waiting: volume db0 is attached by host1 (VM process 4242); ...
+```
+
+| The waiting VM | Gets the volume |
+|---|---|
+| Has not completed a request yet | When the owner exits, or by a takeover. Stop it if it was started by mistake. |
+| Was migrated or restored without its version | Only under an unverified handover. |
+| Has lost the volume | Never. |
+
+### Restarts
+
+QEMU keeps a shared in-flight region, in which the gateway records each request from its fetch to its
+completion. The next gateway submits those requests again, in their original order across all queues and
+before any new request of any queue. The region has the layout that the
+vhost-user specification gives, version 1, followed by room for queues that are larger than QEMU announced, as those of QEMU 10.0.13 can be.
+
+A write waits until the earlier writes that it overlaps, in any queue, have been shown to the guest as complete. So a
+resubmitted write never replaces a later one.
+
+#### A restart during a migration
+
+The region does not migrate, and QEMU discards the log of the pages that the gateway has written when their connection
+ends. So the gateway saves two facts for each device before it acknowledges the message that changes them. Either one fails a
+migration or a save at its switchover, and the guest keeps running at the source.
+
+| Fact | Holds from | Until | Remedy |
+|---|---|---|---|
+| The queues run | The start of a queue | All queues have stopped at the gateway | Resume the VM and try again. |
+| The dirty log is lost | The end of a connection that has `VHOST_F_LOG_ALL` | QEMU turns the log off, or one migration has been refused | Repeat the migration. |
+
+The check needs QEMU's `dbus-vmstate` object. A named attachment or a `@live` disk of a process that is not connected to the
+relay at the handshake does not offer `VHOST_F_LOG_ALL`, so QEMU refuses to migrate or save that VM.
+
+### Features
+
+| Area | Supported |
+|---|---|
+| Queues | Up to 256 split queues of up to 1,024 descriptors. Indirect descriptors and the event index. |
+| Read, write | Multiples of 512 bytes. The device asks for at most 126 segments of 256 KiB. It also serves larger requests, such as UEFI firmware's, below 4 GiB and 32 MiB at a time. |
+| Discard, write-zeroes | One range of up to 1 GiB. Both read back as zeros, and whole blocks become holes. |
+| Flush | Completes at once, because every completed write is durable. The device reports no write cache. A guest may turn that setting on, which changes nothing. |
+| Get-id | The serial number, which is the volume's name if that has at most 20 characters. |
+| Protocol features | `MQ`, `LOG_SHMFD`, `REPLY_ACK`, `BACKEND_REQ`, `CONFIG` and `INFLIGHT_SHMFD` |
+| Growth | A configuration change message, at once or when the queues next start. |
+
+A connection has at most 1,024 requests and about 64 MiB outstanding, or less if the gateway's
+memory budget is used up. Further requests stay in the
+queues. All queues of a volume are served by one thread. It polls them, with kicks suppressed, until
+they have been idle for 1 ms or the thread sleeps.
+
+Packed queues, an IOMMU and post-copy migration are not supported. Guest memory has at most 8 regions,
+which limits memory hotplug.
+
+### Bad input
+
+A write's data is copied out of guest memory once, and the checksums and all replicas use that copy.
+A guest that changes a buffer in flight stores some mix of its versions, the same on every replica.
+
+| Input | Result |
+|---|---|
+| A request outside the volume, of a wrong size or direction, or a write to a read-only export | Status `IOERR` |
+| An unknown request type or flag | Status `UNSUPP` |
+| A write to a read-only configuration field | A nonzero acknowledgement |
+| A bad index, a loop, a nested indirect table, a buffer outside guest memory, no status byte, or a descriptor that is already in flight | The queue is ignored until the guest resets the device. Other queues continue. |
+| A malformed or unknown message, misplaced rings, or a dirty log that is too small | The connection is closed, after a nonzero acknowledgement if the message asked for one. |
+| A truncated memory file | The connection is closed, and nothing that was read from the missing pages is written. |
+
+The last three are logged. So is a refused request, at most every 10 s for each connection.
+
+### Deviations from the specifications
+
+| The specification says | The gateway | Reason |
+|---|---|---|
+| `SET_VRING_KICK` without a descriptor asks the back end to poll | Closes the connection. | An idle gateway sleeps. |
+| A started but disabled ring is processed without side effects | Leaves new requests in the ring, and finishes those that were available when it was disabled. | A disk cannot discard requests. |
+| `SET_VRING_BASE` sets the next available index | With an in-flight region, derives it from that and the used ring. | QEMU's value can be wrong after a restart. |
+| `need_reply` requires `REPLY_ACK` | Always obeys the flag. | QEMU 7.2 can reconnect without negotiating. |
+| A device that cannot continue sets `DEVICE_NEEDS_RESET` | Signals the queue's error descriptor. | The `STATUS` protocol feature is not supported. |

@@ -146,3 +146,13 @@ def test_udev_rule_matches_only_the_store(machine, properties, expected_match):
         assert rules_path.read_text() == f'SUBSYSTEM=="block", {expected_match}, OWNER="walbd"\n'
     else:
         assert "no serial number or UUID" in result.stderr and not rules_path.exists()
+
+
+@pytest.mark.root
+def test_files_belong_to_the_user_of_an_overridden_unit(machine):
+    machine.write_unit("walbd-gateway.service.d/user.conf", "[Service]\nUser=walbd-etcd\n")
+    machine.write_file("/files/gateway/walbd.toml", "")
+    machine.boot()
+    machine.run(SETUP_PATH, "/files")
+    assert machine.run("stat", "--format=%U", "/etc/walbd/gateway/walbd.toml").stdout == (
+        "walbd-etcd\n")
