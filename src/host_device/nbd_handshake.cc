@@ -9,16 +9,12 @@
 #include <system_error>
 #include <vector>
 
-#include "base/units.h"
-#include "gateway/nbd/protocol.h"
+#include "gateway/nbd/client_handshake.h"
 
 namespace walbd::host_device {
 namespace {
 
 constexpr int kHandshakePollMilliseconds = 200;
-constexpr size_t kGreetingBytes = 18;
-constexpr size_t kOptionReplyHeaderBytes = 20;
-constexpr size_t kMaxOptionReplyBytes = 64 * kKiB;
 
 using Bytes = std::vector<uint8_t>;
 
@@ -58,64 +54,31 @@ Result<Bytes> ReceiveBytes(const FileDescriptor& socket, size_t size,
   return bytes;
 }
 
-bool SendFields(const FileDescriptor& socket, const auto&... fields) {
-  Bytes bytes(nbd::GetFieldsSize(fields...));
-  uint8_t* output = bytes.data();
-  ((output = nbd::WriteField(output, fields)), ...);
-  return ::send(socket.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
-}
-
-// Reads the replies to NBD_OPT_GO or NBD_OPT_INFO into `connection`.
-Status ReceiveExportInfo(NbdConnection& connection, const WaitPredicate& keeps_waiting) {
-  while (true) {
-    const Result<Bytes> header =
-        ReceiveBytes(connection.socket, kOptionReplyHeaderBytes, keeps_waiting);
-    if (!header) return std::unexpected(header.error());
-    nbd::FieldReader header_reader(*header);
-    const auto magic = header_reader.Read<uint64_t>();
-    header_reader.Read<nbd::Option>();
-    const auto type = header_reader.Read<nbd::OptionReply>();
-    const auto size = header_reader.Read<uint32_t>();
-    if (magic != nbd::kOptionReplyMagic || size > kMaxOptionReplyBytes) {
-      return MakeError(ErrorCode::kIo,
-                       "the gateway's option reply has a wrong magic number or length");
-    }
-    const Result<Bytes> payload = ReceiveBytes(connection.socket, size, keeps_waiting);
-    if (!payload) return std::unexpected(payload.error());
-    if (type == nbd::OptionReply::kAck) return {};
-    nbd::FieldReader reader(*payload);
-    if (type != nbd::OptionReply::kInfo) {
-      return MakeError(
-          type == nbd::OptionReply::kErrorPolicy ? ErrorCode::kConflict : ErrorCode::kUnavailable,
-          "the gateway refuses: {}", nbd::SanitizeMessage(reader.ReadBytes(size)));
-    }
-    if (reader.Read<nbd::InfoType>() != nbd::InfoType::kExport) continue;
-    connection.size_bytes = reader.Read<uint64_t>();
-    connection.transmission_flags = reader.Read<uint16_t>();
-  }
-}
-
 Result<NbdConnection> Negotiate(const ExportAddress& address, nbd::Option option,
                                 const WaitPredicate& keeps_waiting) {
   Result<FileDescriptor> socket = ConnectSocket(address);
   if (!socket) return std::unexpected(socket.error());
-  const Result<Bytes> greeting = ReceiveBytes(*socket, kGreetingBytes, keeps_waiting);
-  if (!greeting) return std::unexpected(greeting.error());
-  if (nbd::FieldReader(*greeting).Read<uint64_t>() != nbd::kGreetingMagic) {
-    return MakeError(ErrorCode::kIo, "'{}' is not an NBD server", address.socket_path);
+  nbd::ClientHandshake handshake(address.export_name, option);
+  while (!handshake.IsDone()) {
+    const Result<Bytes> input = ReceiveBytes(*socket, handshake.GetExpectedSize(), keeps_waiting);
+    if (!input) return std::unexpected(input.error());
+    const Result<Bytes> output = handshake.Consume(*input);
+    if (!output) {
+      return MakeError(output.error().code, "'{}': {}", address.socket_path,
+                       output.error().message);
+    }
+    if (!output->empty() && ::send(socket->Get(), output->data(), output->size(), MSG_NOSIGNAL) !=
+                                std::ssize(*output)) {
+      return MakeSocketError("send to", address);
+    }
   }
-  const std::string_view name = address.export_name;
-  const auto name_size = static_cast<uint32_t>(name.size());
-  const uint16_t info_request_count = 0;
-  if (!SendFields(*socket, uint32_t{nbd::kHandshakeFixedNewstyle}, nbd::kOptionMagic, option,
-                  nbd::GetFieldsSize(name_size, name, info_request_count), name_size, name,
-                  info_request_count)) {
-    return MakeSocketError("send to", address);
+  if (const auto& refusal = handshake.GetRefusal()) {
+    return MakeError(refusal->type == nbd::OptionReply::kErrorPolicy ? ErrorCode::kConflict
+                                                                     : ErrorCode::kUnavailable,
+                     "the gateway refuses: {}", refusal->message);
   }
-  NbdConnection connection{std::move(*socket)};
-  const Status received = ReceiveExportInfo(connection, keeps_waiting);
-  if (!received) return std::unexpected(received.error());
-  return connection;
+  return NbdConnection{std::move(*socket), handshake.GetExportSize(),
+                       handshake.GetTransmissionFlags()};
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 #include "load_generator/nbd_client.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <optional>
 #include <system_error>
 #include <utility>
 
+#include "gateway/nbd/client_handshake.h"
 #include "gateway/nbd/protocol.h"
 #include "io/system_error.h"
 #include "load_generator/byte_queue.h"
@@ -13,14 +15,10 @@
 namespace walbd::bench {
 namespace {
 
-constexpr size_t kGreetingSize = 18;
-constexpr size_t kOptionReplyHeaderSize = 20;
 constexpr size_t kReplyHeaderSize = 16;
-constexpr size_t kMaxOptionReplySize = 64 * kKiB;
 constexpr size_t kMaxReceiveSize = 256 * kKiB;
 // The server starts on a batch of this size while the client produces the next.
 constexpr size_t kSendBatchSize = 64 * kKiB;
-constexpr uint32_t kOptionErrorBit = 0x80000000;
 
 void AppendFields(ByteQueue& queue, const auto&... fields) {
   uint8_t* output = queue.Append(nbd::GetFieldsSize(fields...)).data();
@@ -49,7 +47,8 @@ class NbdClient final : public BlockClient {
       return DisconnectOnSystemError("cannot connect");
     }
     // The server speaks first, so input also signals the result of a pending connect.
-    state_ = State::kGreeting;
+    state_ = State::kConnecting;
+    handshake_ = nbd::ClientHandshake(export_.name, nbd::Option::kGo);
     const Status status = registration_.SetEvents(socket_.Get(), EPOLLIN);
     if (!status) Fail(status.error().message);
   }
@@ -80,7 +79,7 @@ class NbdClient final : public BlockClient {
   }
 
  private:
-  enum class State : uint8_t { kDisconnected, kGreeting, kOptions, kTransmission };
+  enum class State : uint8_t { kDisconnected, kConnecting, kNegotiating, kTransmission };
 
   void HandleEvents() {
     const std::span<uint8_t> space =
@@ -88,8 +87,8 @@ class NbdClient final : public BlockClient {
     const ssize_t size = recv(socket_.Get(), space.data(), space.size(), 0);
     if (size == 0) return Disconnect({ErrorCode::kIo, "the server closed the connection"});
     if (size < 0 && errno != EAGAIN) {
-      return DisconnectOnSystemError(state_ == State::kGreeting ? "cannot connect"
-                                                                : "cannot receive");
+      return DisconnectOnSystemError(state_ == State::kConnecting ? "cannot connect"
+                                                                  : "cannot receive");
     }
     if (size > 0) input_.Commit(static_cast<size_t>(size));
     while (ParseMessage()) {
@@ -112,57 +111,26 @@ class NbdClient final : public BlockClient {
   // The Parse functions return whether they consumed a message and the connection is still open.
   bool ParseMessage() {
     const ByteSpan bytes = input_.GetContents();
-    if (state_ == State::kTransmission) return ParseReply(bytes);
-    return state_ == State::kGreeting ? ParseGreeting(bytes) : ParseOptionReply(bytes);
+    return state_ == State::kTransmission ? ParseReply(bytes) : ParseHandshake(bytes);
   }
 
-  bool ParseGreeting(ByteSpan bytes) {
-    if (bytes.size() < kGreetingSize) return false;
-    nbd::FieldReader reader(bytes);
-    if (reader.Read<uint64_t>() != nbd::kGreetingMagic ||
-        reader.Read<uint64_t>() != nbd::kOptionMagic ||
-        (reader.Read<uint16_t>() & nbd::kHandshakeFixedNewstyle) == 0) {
-      return Fail("the server's greeting is not that of fixed newstyle NBD");
-    }
-    input_.Consume(kGreetingSize);
-    const std::string_view name = export_.name;
-    const auto name_size = static_cast<uint32_t>(name.size());
-    const uint16_t info_request_count = 0;
-    AppendFields(output_, uint32_t{nbd::kHandshakeFixedNewstyle}, nbd::kOptionMagic,
-                 nbd::Option::kGo, nbd::GetFieldsSize(name_size, name, info_request_count),
-                 name_size, name, info_request_count);
-    state_ = State::kOptions;
-    return true;
-  }
-
-  bool ParseOptionReply(ByteSpan bytes) {
-    if (bytes.size() < kOptionReplyHeaderSize) return false;
-    nbd::FieldReader reader(bytes);
-    const auto magic = reader.Read<uint64_t>();
-    const auto option = reader.Read<nbd::Option>();
-    const auto type = reader.Read<nbd::OptionReply>();
-    const auto size = reader.Read<uint32_t>();
-    if (magic != nbd::kOptionReplyMagic || option != nbd::Option::kGo ||
-        size > kMaxOptionReplySize) {
-      return Fail("the reply to NBD_OPT_GO has a wrong magic number, option or length");
-    }
-    if (bytes.size() < kOptionReplyHeaderSize + size) return false;
-    nbd::FieldReader payload(bytes.subspan(kOptionReplyHeaderSize, size));
-    input_.Consume(kOptionReplyHeaderSize + size);
-    if ((std::to_underlying(type) & kOptionErrorBit) != 0) {
+  bool ParseHandshake(ByteSpan bytes) {
+    const size_t size = handshake_.GetExpectedSize();
+    if (bytes.size() < size) return false;
+    const Result<std::vector<uint8_t>> output = handshake_.Consume(bytes.first(size));
+    if (!output) return Fail(output.error().message);
+    input_.Consume(size);
+    if (!output->empty()) std::ranges::copy(*output, output_.Append(output->size()).begin());
+    state_ = State::kNegotiating;
+    if (!handshake_.IsDone()) return true;
+    if (const auto& refusal = handshake_.GetRefusal()) {
       Disconnect(
-          {ErrorCode::kConflict,
-           fmt::format("the server refused the export with error {:#x}: {}",
-                       std::to_underlying(type), nbd::SanitizeMessage(payload.ReadBytes(size)))});
+          {ErrorCode::kConflict, fmt::format("the server refused the export with error {:#x}: {}",
+                                             std::to_underlying(refusal->type), refusal->message)});
       return false;
     }
-    if (type == nbd::OptionReply::kInfo &&
-        payload.Read<nbd::InfoType>() == nbd::InfoType::kExport) {
-      export_size_bytes_ = payload.Read<uint64_t>();
-    } else if (type == nbd::OptionReply::kAck) {
-      state_ = State::kTransmission;
-      observer_.OnConnected(export_size_bytes_);
-    }
+    state_ = State::kTransmission;
+    observer_.OnConnected(handshake_.GetExportSize());
     return true;
   }
 
@@ -228,7 +196,7 @@ class NbdClient final : public BlockClient {
   bool is_blocked_ = false;  // The socket's send buffer is full.
   ByteQueue input_;
   ByteQueue output_;
-  uint64_t export_size_bytes_ = 0;
+  nbd::ClientHandshake handshake_{export_.name, nbd::Option::kGo};
   std::vector<std::optional<uint64_t>> reply_payload_sizes_;  // By slot, for requests in flight.
   uint64_t expected_reply_bytes_ = 0;
 };
