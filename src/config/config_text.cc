@@ -43,11 +43,10 @@ std::string QuoteForToml(const std::string& text) {
 
 std::string FormatClusterSection(uint64_t cluster_id, uint32_t initial_format_version,
                                  const std::vector<std::string>& endpoints) {
-  std::string text = fmt::format("[cluster]\nid = \"{}\"\netcd_endpoints = [\"{}\"]\n",
-                                 FormatId(cluster_id), absl::StrJoin(endpoints, "\", \""));
-  // Release 0.1 rejects the key.
-  if (initial_format_version == kFirstFormatVersion) return text;
-  return fmt::format("{}initial_format_version = {}\n", text, initial_format_version);
+  return fmt::format(
+      "[cluster]\nid = \"{}\"\netcd_endpoints = [\"{}\"]\ninitial_format_version = {}\n",
+      FormatId(cluster_id), absl::StrJoin(endpoints, "\", \""),
+      std::max(initial_format_version, kMinRunningFormatVersion));
 }
 
 std::string GetEtcdMemberName(size_t index) { return fmt::format("etcd{}", index); }

@@ -71,17 +71,13 @@ Task<Result<VolumeLayout>> OpenHandover(ClusterAccess cluster, std::string name,
   const bool is_unverified = kind == HandoverKind::kUnverified;
   const Status valid = ValidateName("gateway", destination_name);
   if (!valid) co_return std::unexpected(valid.error());
-  Catalog catalog(cluster.metadata);
-  const Result<uint32_t> version = co_await catalog.GetFormatVersion();
-  if (!version) co_return std::unexpected(version.error());
   const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     if (settings.is_importing) {
       return MakeError(ErrorCode::kConflict, "volume {} is being imported", name);
     }
     Status allowed = is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name);
     if (!allowed) return allowed;
-    const bool adds_grant =
-        *version >= kExtensibleFormatVersion && AddGrant(settings, destination_name);
+    const bool adds_grant = AddGrant(settings, destination_name);
     if (is_takeover) RemoveOtherGrants(settings, destination_name);
     if (settings.handover && settings.handover->destination_name == destination_name) {
       settings.handover->is_unverified = is_unverified;
@@ -321,10 +317,6 @@ Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
 
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                               std::optional<std::string> gateway_name) {
-  Catalog catalog(cluster.metadata);
-  const Status supported =
-      co_await catalog.RequireFormatVersion(kExtensibleFormatVersion, "volume detach --force");
-  if (!supported) co_return supported;
   for (bool has_new_epoch = false;; has_new_epoch = true) {
     const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
     if (!inspection) co_return std::unexpected(inspection.error());

@@ -1,7 +1,7 @@
 #pragma once
 
 // Administrative operations that move or end an attachment, with the contract of
-// controller/admin.h. Below kExtensibleFormatVersion they change no grant.
+// controller/admin.h.
 
 #include <optional>
 #include <string>
@@ -51,8 +51,7 @@ struct DetachOptions {
 };
 
 // Ends grants. Unless `options.is_forced`, it fails with kConflict if an affected gateway uses the
-// volume, and that gateway keeps its grant (controller/grant_settlement.h). Requires
-// kExtensibleFormatVersion.
+// volume, and that gateway keeps its grant (controller/grant_settlement.h).
 Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
                                         DetachOptions options);
 

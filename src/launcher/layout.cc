@@ -51,7 +51,7 @@ std::vector<Address> ListEtcdMembers(const DevLayout& layout) {
   return members;
 }
 
-// Omits a false value, because release 0.1 refuses a key that it does not know.
+// Omits a false value, which is the default.
 std::string FormatFlag(std::string_view key, bool value) {
   return value ? fmt::format("{} = true\n", key) : "";
 }

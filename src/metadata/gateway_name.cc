@@ -47,8 +47,6 @@ struct GatewayProcess {
 Task<Status> TryToClaimName(KeyValueStore& store, GatewayRecord record, std::string own_process) {
   const Result<KeyValue> live_entry = co_await CheckGatewayName(store, record, own_process);
   if (!live_entry) co_return std::unexpected(live_entry.error());
-  // If a gateway of release 0.1 still runs on this host, it has the sockets and keeps its key.
-  if (live_entry->revision != 0 && live_entry->value.empty()) co_return Status();
   const Result<LeaseId> lease_id = co_await store.GrantLease(kLeaseTimeToLive);
   if (!lease_id) co_return std::unexpected(lease_id.error());
   Transaction transaction;
@@ -83,10 +81,6 @@ Task<Result<KeyValue>> CheckGatewayName(KeyValueStore& store, GatewayRecord reco
   const Result<KeyValue> entry = co_await store.Get(keys::kGatewayPrefix + record.name);
   if (!entry) co_return entry;
   const GatewayRecord holder_record = DecodeRecord<GatewayRecord>(*entry).value_or(GatewayRecord());
-  const bool has_common_address =
-      std::ranges::find_first_of(record.nbd_addresses, holder_record.nbd_addresses) !=
-      record.nbd_addresses.end();
-  if (live_entry->value.empty() && has_common_address) co_return live_entry;
   co_return MakeError(ErrorCode::kAlreadyExists,
                       "gateway name {} is used by a running gateway, {}, so this one, {}, may not "
                       "use it; stop one of them, or give each gateway its own gateway.name",

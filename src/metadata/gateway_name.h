@@ -2,8 +2,7 @@
 
 // Two running gateways must not have one name: attachments, handovers and grants refer to it. The
 // value of a gateway's liveness key identifies its process. The name is free once that key has
-// expired, or at once if this kernel shows that the process has exited. Release 0.1 leaves the
-// value empty; its gateway is taken for a predecessor if it has a common address.
+// expired, or at once if this kernel shows that the process has exited.
 
 #include <string>
 #include <vector>

@@ -28,7 +28,7 @@ void ScrubProgress::SaveIfChanged(Store& store) {
   }
   const std::optional<ScrubPosition> position = record.shards.front().position;
   if (store.GetFormatVersion() < kFeatureFormatVersion) {
-    if (!position || store.GetFormatVersion() < kExtensibleFormatVersion) return;
+    if (!position) return;
     record.shards.clear();
   }
   record.position = position.value_or(ScrubPosition());

@@ -237,14 +237,11 @@ Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::strin
   if (!layout) return std::unexpected(layout.error());
   const Result<GatewayRecord> gateway = client.FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());
-  const Result<uint32_t> format_version = client.GetLoop().RunTask(catalog.GetFormatVersion());
-  if (!format_version) return std::unexpected(format_version.error());
   if (layout->settings.is_read_only) access = std::max(access, ExportAccess::kReadOnly);
   DiskAttachment disk{.volume_name = volume_name,
                       .volume_id = layout->volume_id,
                       .access = access,
-                      // A gateway of release 0.1 knows only names.
-                      .has_id_in_name = *format_version >= kExtensibleFormatVersion,
+                      .has_id_in_name = true,
                       .front_end = front_end,
                       .attachment_name = attachment_name};
   // The gateway then ties the name to the id when the VM first connects.

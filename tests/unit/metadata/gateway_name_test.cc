@@ -53,11 +53,12 @@ TEST_F(GatewayNameTest, FreeNameIsUsedWhileEtcdIsFull) {
   EXPECT_TRUE(Await(ClaimGatewayName(store_, record_, DescribeOwnProcess())));
 }
 
-TEST_F(GatewayNameTest, FirstReleaseIsReplacedAtOnceOnlyAtItsAddresses) {
+TEST_F(GatewayNameTest, UnidentifiedProcessKeepsItsNameUntilItsLeaseEnds) {
   StartHolder("");
   EXPECT_THAT(Claim({"gateway0", {"unix:/other.sock"}}), HasSubstr("unix:/run/nbd.sock"));
+  EXPECT_THAT(Claim(record_), HasSubstr("a process at unix:/run/nbd.sock"));
+  holder_.reset();
   EXPECT_EQ(Claim(record_), "");
-  EXPECT_LT(claim_duration_, 100ms);
 }
 
 }  // namespace
