@@ -41,6 +41,10 @@ set_property(SOURCE unit/store/compatibility_test.cc unit/store/conversion_test.
              PROPERTY COMPILE_DEFINITIONS
              WALBD_FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/fixtures")
 
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/test_costs.cmake)
+
 add_subdirectory(sim)
+set_property(DIRECTORY sim APPEND PROPERTY TEST_INCLUDE_FILES
+             ${CMAKE_CURRENT_SOURCE_DIR}/test_costs.cmake)
 add_subdirectory(fuzz)
 add_subdirectory(cluster)

@@ -14,3 +14,4 @@ target_link_libraries(walbd_sim PRIVATE walbd_sim_cluster CLI11::CLI11)
 
 walbd_add_test(sim_scenario_test scenarios walbd_sim_cluster)
 add_test(NAME sim_replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh $<TARGET_FILE:walbd_sim> 1 8)
+set_tests_properties(sim_replay PROPERTIES LABELS sim_replay_test)

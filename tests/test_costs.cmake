@@ -1,0 +1,21 @@
+# CTest starts the tests with the highest cost first, and has no durations in a new build directory.
+# These are the longest tests, with their approximate seconds in the slower configuration. The
+# stage `quick` leaves them out.
+function(walbd_set_test_cost seconds name)
+  set_tests_properties(${name} PROPERTIES COST ${seconds} LABELS long)
+endfunction()
+
+walbd_set_test_cost(310 MembershipModel.NoWriteIsLostWithARestoreAndALostDisk)
+walbd_set_test_cost(200 CrashTest.P9SnapshotsMoveBetweenShards)
+walbd_set_test_cost(150 CrashTest.P9SnapshotsKeepTheContentAtTheirMarkers)
+walbd_set_test_cost(140 RandomRunTest.FixedSeedsPassAndReachTheRarePaths)
+walbd_set_test_cost(120 SharedLinkTest.EqualReplicaRejoinsAfterAPause)
+walbd_set_test_cost(110 CrashTest.S4S8S12ShardsAndMovesKeepADurablePrefixOfTheMutations)
+walbd_set_test_cost(110 SlowNetworkTest.ReplicaOnANearlyEqualPathStaysCurrent)
+walbd_set_test_cost(90 ControllerTest.IdleCostDoesNotGrowWithTheVolumeCount)
+walbd_set_test_cost(90 SharedLinkTest.ReplicaRejoinsAfterAPause)
+walbd_set_test_cost(90 CrashTest.S4S8S12RecoveryYieldsADurablePrefixOfTheMutations)
+walbd_set_test_cost(80 SharedLinkTest.R15ReplicaWithAThirdOfTheBandwidthDoesNotSetTheRate)
+walbd_set_test_cost(80 RandomRunTest.SeedsWithShardsPassAndMoveReplicas)
+walbd_set_test_cost(80 LargeClusterTest.PollFindsASuspectReplicaLongBeforeTheNextSurvey)
+walbd_set_test_cost(80 GradualPacingTest.F4RateDoesNotFollowAMemberThatSlowsDownGradually)
