@@ -34,8 +34,11 @@ extension already means that the client supports none.
 ## What was kept
 
 - Every decoder, and the recovery of batches without hashes or parity.
-- The store's writing of versions 1 and 2. A store on a full file system still journals its boot record at its old version, and the unit
-  tests of CRC32C blocks create their data that way.
+- The store's writing of versions 1 and 2. A store on a full file system still journals its boot record at its old version. The unit
+  tests of CRC32C blocks, of read errors, of resumed compactions and of the split into shards create their old stores that way, for many
+  seeds and with faults, which fixtures cannot replace. Only they reach the entries without hashes (`WritePayloadThenHeader`).
+- The record versions 1 and 2 in etcd. Release 0.3 writes them too, for records without later fields.
+- The admission of a store whose last holder ran 0.1, and the socket links without a volume id, which old VM definitions name.
 - The gateway certificates of 0.1. A cluster of 0.3 may use them, so refusing them would break a rolling upgrade.
 
 ## Tests

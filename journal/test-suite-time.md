@@ -19,7 +19,7 @@ one by one, and ran the black-box suite on 11 workers that mostly waited.
 | The sanitizer tests in simulated time beside the black-box suite too, at nice 19 | They use every core, as the builds beside that suite do already, and no load can change their results. | Yes |
 
 The simulator ran 250 seeds per core, so a large machine ran seeds that a small one never did. It now runs 4,000 everywhere. That is
-half of what 32 cores ran, and about eight minutes of two cores. The fuzzers have a fixed seed in the suite for the same reason.
+half of what 32 cores ran. The fuzzers have a fixed seed in the suite for the same reason.
 
 ## Result
 
@@ -37,6 +37,30 @@ One run at 7027e71 took 24.5 minutes, with the optimized build mostly in ccache 
 With the simulated sanitizer tests in the background, the new stage `shards` and the tests of shards, pacing and snapshots, 28540e1 took 26.6 minutes, beside another sanitizer run.
 
 Most cores were idle in the second half of `known-issues`, whose two `virsh` tests ran one after the other. They now run beside the other scripts.
+
+## The critical path
+
+A run from a new clone with an empty ccache then took 1,221 s on an idle machine. The log of another run, on a shared one, showed where cores were idle:
+
+| Finding | Change | Expected gain |
+|---|---|--:|
+| `unit` took 154 s, of which the tests in real time need about 15. Its longest test, of 146 s, ended last. | The simulated tests run at nice 19, and the longest start first (`tests/test_costs.cmake`). | Up to 130 s |
+| One script of `known-issues` waits for 175 s, and the others need about 90 s of 17 workers. | `shards` runs beside that stage, each with 9 workers. | 90 s |
+| `sanitize-simulated` took 341 s for 5,600 s of tests, because one needs 312 s. Every later stage waited for it. | It runs before `fuzz`. The linters and the ThreadSanitizer build fill its tail under `SCHED_IDLE`, and may continue beside `sanitize-real`. | Up to 160 s, if the background work is the critical path |
+| `sim_replay` took 49 of the 58 s of the CTest part of `sanitize-real`. | It counts as a simulated test. | 40 s |
+
+The gains are computed from that log, and do not add up: the first moves processor time to the background. No black-box stage has more than one additional worker.
+
+Rejected without a run:
+
+- A finer scheduler for the black-box tests. pytest-xdist gives a worker consecutive tests, so the tests of one file, such as those that boot guests, mostly run in turn and share
+  their module's fixtures. Longest-first would run the heaviest tests at once.
+- Any work beside `threads`. A loop moves to another thread only while cores are idle, so ThreadSanitizer would see fewer moves.
+
+## Two cores
+
+On two cores, 171 black-box tests (those marked `sanitize` or `threads`, and eleven files that measure or limit something), the unit tests in real time and the longest simulated ones passed.
+The 4,000 fixed seeds took 839 s with both cores, and CTest runs another test beside them under a timeout of 1,200 s. So the timeout now grows below eight cores, and a machine below 16 runs the stages in turn.
 
 ## What failed
 

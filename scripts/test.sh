@@ -20,7 +20,7 @@ run_once() {
 
 build_all() { run_once "$1" build_preset "$1"; }
 
-# Prints the timeout of one test. The simulator's fixed seeds need about 2,000 processor seconds,
+# Prints the timeout of one test. The simulator's fixed seeds need about 1,500 processor seconds,
 # beside other tests, however few cores there are.
 get_test_timeout_seconds() {
   local core_count
