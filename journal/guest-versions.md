@@ -151,7 +151,7 @@ A cancelled or failed migration needs no cleanup.
 | Event | Result | Action |
 |---|---|---|
 | The VM has no object | The migration fails, and the VM keeps running. A save succeeds, but its restore is refused. The destination's gateway logs why. | `walbd domain enable-vmstate`, or `--unverified` for a saved state |
-| The relay has restarted | QEMU does not reconnect, so migrations and saves fail, and the VM keeps running. `walbd status` lists it. | `walbd domain enable-vmstate`, or `object_del walbd` and `object_add` |
+| The relay was stopped | QEMU does not reconnect, so migrations and saves fail, and the VM keeps running. `walbd status` lists it. | `walbd domain enable-vmstate`, or `object_del walbd` and `object_add` |
 | The destination has no grant | Its QEMU fails to start. | `walbd volume attach` |
 | The destination's gateway or the volume's quorum is away at the switchover | The migration completes. The guest's requests wait, and the first one is checked. | None |
 | The source's gateway is down at the switchover | A VM with only NBD disks migrates. Otherwise QEMU waits up to 20 s for the gateway, and then the migration fails and the VM keeps running. | Repeat it. |
@@ -162,7 +162,7 @@ QEMU reports a refusal at the source without its reason. `journalctl -u walbd-vm
 
 ### Downtime
 
-The version check adds 8 to 14 ms. These are medians of the `downtime` of QEMU's `query-migrate`, with `return-path`, over 11 migrations of a writing
+[The relay's entry](vmstate-relay.md) has a later measurement. In this first one, the version check added 8 to 14 ms. These are medians of the `downtime` of QEMU's `query-migrate`, with `return-path`, over 11 migrations of a writing
 256 MiB guest. Each cell has three runs, alternating with the other release. QEMU 7.2 emulated the guest, and one 32-core VM ran everything on tmpfs, at a
 load average of 70 to 90. An idle machine has not been measured.
 
@@ -173,8 +173,6 @@ load average of 70 to 90. An idle machine has not been measured.
 
 ### Limits
 
-- Post-copy needs NBD disks, because the vhost-user front end does not support it. A source cannot resume after a post-copy switchover, so
-  a refusal at that point loses the guest's memory: a dead relay, a gateway that hangs at the source, or a takeover. The volume stays intact.
 - A QEMU that is a plain NBD client, as on TCP, cannot migrate to a Unix socket (known issue).
 - A QEMU with `-incoming` whose guest arrived without the object, and without a disk of this gateway, counts as incoming for good.
   Hot-plugging a volume into it needs `--unverified`.

@@ -199,7 +199,7 @@ memory budget is used up. Further requests stay in the
 queues. All queues of a volume are served by one thread. It polls them, with kicks suppressed, until
 they have been idle for 1 ms or the thread sleeps.
 
-Packed queues, an IOMMU and post-copy migration are not supported. Guest memory has at most 8 regions,
+Packed queues and an IOMMU are not supported. Guest memory has at most 8 regions,
 which limits memory hotplug.
 
 ### Bad input

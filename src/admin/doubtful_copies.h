@@ -1,6 +1,6 @@
 #pragma once
 
-// The copies that resyncs could prove neither current nor outdated (docs/operations.md).
+// The copies that resyncs could prove neither current nor outdated (docs/recovery.md).
 
 #include <cstdint>
 #include <string>

@@ -239,7 +239,7 @@ class CopyRun {
     cluster_.GetMetadataServer().SetDown(false);
   }
 
-  // As docs/nodes.md requires, only the present holders run until they have registered again.
+  // As docs/recovery.md requires, only the present holders run until they have registered again.
   void RestoreMetadata() {
     copies_.KeepOnlyHolders();
     CheckHealthBecomesOk(cluster_);
