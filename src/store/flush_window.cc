@@ -19,7 +19,7 @@ uint64_t ComputeFlushWindow(const FlushDemand& demand) {
       std::min(demand.flusher_count + extra_count, demand.flusher_count * kMaxWritesPerFlusher);
   if (!demand.yields_to_journal) return limit;
   const auto step = static_cast<int>(std::min(demand.journal_fill, 1.0) / kFillPerDoubling);
-  return std::clamp<uint64_t>(uint64_t{1} << std::max(step - 1, 0), demand.flusher_count, limit);
+  return std::min(uint64_t{1} << std::max(step - 1, 0), limit);
 }
 
 }  // namespace walbd

@@ -15,9 +15,11 @@ struct FlushDemand {
   bool yields_to_journal = false;
 };
 
-// Returns the most block writes in flight (journal/flush-window.md). That is `flusher_count`, or
-// more on a saturated thread. A journal write queues in the device behind those writes, so a
-// flusher that yields to the journal gets more only as its journal fills.
+// Returns the most block writes in flight, which is at least 1 (journal/flush-window.md).
+//
+// A journal write queues in the device behind those writes. So a flusher that yields to the journal
+// has only as many as it needs to keep up: the count doubles as the journal fills, and reaches its
+// limit before the throttle starts. That limit is `flusher_count`, or more on a saturated thread.
 uint64_t ComputeFlushWindow(const FlushDemand& demand);
 
 }  // namespace walbd

@@ -81,7 +81,15 @@ void Flusher::Start() {
 }
 
 Duration Flusher::GetBusyTime() const {
-  return busy_time_ + core_.loop.GetTime() - round_start_time_.value_or(core_.loop.GetTime());
+  return busy_time_ + std::chrono::duration_cast<Duration>(
+                          utilization_ * (core_.loop.GetTime() - utilization_time_));
+}
+
+void Flusher::SetUtilization(TimePoint time, double utilization) {
+  if (utilization == utilization_) return;
+  busy_time_ = GetBusyTime();
+  utilization_time_ = time;
+  utilization_ = utilization;
 }
 
 void Flusher::RequestRound() {
@@ -202,23 +210,27 @@ Task<size_t> Flusher::SelectBatches(bool may_spill, SnapshotPreserver& preserver
   co_return batch_count;
 }
 
-uint64_t Flusher::GetWindow(uint32_t flusher_count) const {
+uint64_t Flusher::UpdateWindow(uint32_t flusher_count) {
   const Journal& journal = core_.journal;
   const TimePoint now = core_.loop.GetTime();
   const bool is_awaited = may_have_requests_ || journal.GetTail() < drain_position_ ||
                           journal.GetEntryCount() >= journal.GetMaxEntryCount() / 2;
-  return ComputeFlushWindow({.flusher_count = flusher_count,
-                             .queueing_delay = core_.loop.GetQueueingDelay(),
-                             .journal_fill = core_.throttle.GetFill(),
-                             .yields_to_journal = !is_awaited && journal.WaitsForDevice() &&
-                                                  core_.shared->HasSmallRequests(now)});
+  const uint64_t window =
+      ComputeFlushWindow({.flusher_count = flusher_count,
+                          .queueing_delay = core_.loop.GetQueueingDelay(),
+                          .journal_fill = core_.throttle.GetFill(),
+                          .yields_to_journal = !is_awaited && journal.WaitsForDevice() &&
+                                               core_.shared->HasSmallRequests(now)});
+  SetUtilization(now, std::min(static_cast<double>(window) / flusher_count, 1.0));
+  return window;
 }
 
 Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
-  round_start_time_ = start_time;
+  SetUtilization(start_time, 1);
   const uint32_t flusher_count = core_.shared->StartRound();
   FlushRound round(
-      core_, checkpointer_, [this, flusher_count] { return GetWindow(flusher_count); }, start_time);
+      core_, checkpointer_, [this, flusher_count] { return UpdateWindow(flusher_count); },
+      start_time);
   SnapshotPreserver preserver(core_, checkpointer_);
   const size_t batch_count = co_await SelectBatches(may_spill, preserver);
   for (auto replica = core_.replicas.begin(); may_have_requests_ && replica != core_.replicas.end();
@@ -239,8 +251,7 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   last_replica_count_ = round.GetReplicaCount();
   co_await round.Run();
   core_.shared->FinishRound();
-  busy_time_ = GetBusyTime();
-  round_start_time_.reset();
+  SetUtilization(core_.loop.GetTime(), 0);
   check_timer_.Defer();
 }
 

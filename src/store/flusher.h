@@ -31,6 +31,7 @@ class Flusher {
   // Resumes when a full checkpoint that starts after the call, and its compaction, are durable.
   Task<> WriteFullCheckpoint();
 
+  // The time in rounds. Time with a reduced window counts in proportion to it.
   Duration GetBusyTime() const;
 
  private:
@@ -43,8 +44,10 @@ class Flusher {
   void RequestRound();
   // Returns the number of batches for the next round, and adds their replicas to `preserver`.
   Task<size_t> SelectBatches(bool may_spill, SnapshotPreserver& preserver);
-  // Returns the most block writes in flight, for a round with a share of `flusher_count`.
-  uint64_t GetWindow(uint32_t flusher_count) const;
+  // Returns the most block writes in flight, and records which fraction of `flusher_count` it is.
+  uint64_t UpdateWindow(uint32_t flusher_count);
+  // `time` is the present, or earlier if the flusher has been idle since then.
+  void SetUtilization(TimePoint time, double utilization);
   Task<> RunRound(TimePoint start_time, bool may_spill);
 
   StoreCore& core_;
@@ -52,10 +55,11 @@ class Flusher {
   bool may_have_requests_ = false;
   bool is_round_requested_ = false;
   uint64_t drain_position_ = 0;  // The batches below it are flushed without delay.
-  std::optional<TimePoint> round_start_time_;
   std::optional<TimePoint>
       stall_start_time_;  // Since when a round has waited for the checkpointer.
-  Duration busy_time_{};
+  Duration busy_time_{};  // Up to `utilization_time_`.
+  TimePoint utilization_time_;
+  double utilization_ = 0;
   size_t last_replica_count_ = 0;  // Of the last round.
   Checkpointer checkpointer_;
   Timer check_timer_;
