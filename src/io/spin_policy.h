@@ -41,9 +41,9 @@ class SpinPolicy {
   void RecordWait(Duration duration, Duration event_interval) {
     work_balance_ = std::max(work_balance_ - duration, Duration::zero());
     for (Credit& credit : credits_) {
-      const bool is_hit = duration <= credit.spin_limit && event_interval <= credit.max_interval;
-      credit.balance =
-          std::clamp(credit.balance + (is_hit ? 1 : -credit.miss_cost), 0, 5 * credit.miss_cost);
+      const int short_wait_gain = event_interval <= credit.max_interval ? 1 : -kRareSourceCost;
+      const int gain = duration <= credit.spin_limit ? short_wait_gain : -credit.miss_cost;
+      credit.balance = std::clamp(credit.balance + gain, 0, 5 * credit.miss_cost);
     }
   }
 
@@ -65,7 +65,11 @@ class SpinPolicy {
   static constexpr Duration kPreemptionTolerance = kSuspensionFactor * 8ms;
   static constexpr Duration kMaxSuspension = 200ms;
 
-  // Allows `spin_limit` while there are at least `miss_cost` hits for each miss.
+  // The cost of a short wait that a source ends after more than `max_interval`. Even a volume at
+  // depth 1 has such events: the acknowledgements of its deferred third copy.
+  static constexpr int kRareSourceCost = 4;
+
+  // Allows `spin_limit` while at least `miss_cost` waits end within it for each one that does not.
   struct Credit {
     Duration spin_limit;
     Duration max_interval;

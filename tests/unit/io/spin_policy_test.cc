@@ -79,6 +79,14 @@ TEST(SpinPolicyTest, SpinsThroughDiskWritesOnlyWhileTheyAreBackToBack) {
   EXPECT_EQ(MakePolicy(400us, 1000).GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
 }
 
+// The third replica acknowledges once in ten writes, each of which has three other events.
+TEST(SpinPolicyTest, SpinsThroughDiskWritesWithDeferredThirdCopy) {
+  SpinPolicy policy;
+  for (int index = 0; index < 1000; ++index)
+    policy.RecordWait(index % 3 == 0 ? 350us : 25us, index % 31 == 0 ? 4ms : 400us);
+  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
+}
+
 // Returns the share of Poisson events from 200 sources before which the thread would poll.
 double ComputePolledShare(double events_per_second) {
   constexpr int kEventCount = 100'000;
