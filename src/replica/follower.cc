@@ -54,7 +54,10 @@ void Follower::OnCatchUp(CatchUpRequest& request) {
 }
 
 void Follower::OnMark(const MarkRequest& request) {
+  const uint64_t previous_commit_seq = core_.log.GetCommitSeq();
   ApplyMarks(request.marks);
+  // Unlike an append, a mark is not followed by OnDurable until the journal's commit delay ends.
+  if (core_.log.GetCommitSeq() != previous_commit_seq) core_.changed.NotifyAll();
   // On a full file system, the rest of the journal is reserved for attaches and deletions.
   const size_t commit_count = request.witness.commits.size();
   if (commit_count > 0 && commit_count <= kMaxWitnessedMembers && core_.log.HasSpaceForAttach() &&

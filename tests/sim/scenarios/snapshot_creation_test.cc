@@ -91,6 +91,25 @@ TEST_P(SnapshotCreationTest, P9VolumesOfTwoGatewaysShareOneInstant) {
   EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).settings.snapshots.records.size(), 6U);
 }
 
+// The writes start after the markers, so each member learns of their commit from a mark alone.
+TEST_P(SnapshotCreationTest, GroupIsCreatedWithinTheFirstHold) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kChainBlockCount, kChainBlockCount}});
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().long_delay_probability = 0;
+  WriteChain chain(scenario);
+  scenario.RunFor(100ms);
+  TaskResult<Result<std::vector<SnapshotRecord>>> result;
+  TaskGroup command;
+  command.Spawn(StoreResult(CreateForAllVolumes(scenario, "daily"), result));
+  while (!result && scenario.GetEventCount("writer.marker_appended") < 2) scenario.RunFor(50us);
+  chain.Start();
+  scenario.WaitUntil("the creation ends", [&result] { return result.has_value(); });
+  chain.Stop();
+  scenario.WaitUntil("the chain stops", [&chain] { return chain.IsIdle(); });
+  EXPECT_TRUE(result && *result);
+  EXPECT_EQ(scenario.GetEventCount("controller.snapshot_attempt_repeated"), 0U);
+  EXPECT_LT(chain.GetMaxLatency(), 5ms);
+}
+
 TEST_P(SnapshotCreationTest, GroupThatOneVolumeRefusesLeavesNoSnapshot) {
   Scenario scenario(GetParam(), {.volume_block_counts = {1024, 1024}});
   ASSERT_TRUE(scenario.GetSimulation().RunTask(
