@@ -42,6 +42,13 @@ bool AttachmentHistory::IsUnknown(VmIndex vm, const Write& write) const {
   return ancestor == state.ancestors.end() || write.begin_time > ancestor->second;
 }
 
+// A deletion does not undo a write that was never acknowledged. That write cannot have outdated a
+// guest that still had the volume after the deletion.
+LogicalTime AttachmentHistory::GetLastEffectiveWriteTime(const Vm& writer, const Vm& vm) {
+  if (writer.displaced_time == kNever) return writer.last_write_time;
+  return vm.current_time < writer.displaced_time ? writer.write_time_at_deletion : 0;
+}
+
 bool AttachmentHistory::MayBeOutdated(VmIndex vm, bool counts_other_guests) const {
   if (vms_[vm].displaced_time != kNever) return true;
   if (counts_other_guests &&
@@ -51,15 +58,13 @@ bool AttachmentHistory::MayBeOutdated(VmIndex vm, bool counts_other_guests) cons
   for (VmIndex other = 0; other < vms_.size(); ++other) {
     const Vm& writer = vms_[other];
     const bool is_same_guest = writer.guest == vms_[vm].guest;
-    if (other == vm || writer.last_write_time == 0 || writer.displaced_time != kNever) continue;
+    const LogicalTime write_time = GetLastEffectiveWriteTime(writer, vms_[vm]);
+    if (other == vm || write_time == 0) continue;
     // The write of another process of the guest may have waited since before the first use.
     const auto ancestor = vms_[vm].ancestors.find(other);
-    const bool is_loaded =
-        ancestor != vms_[vm].ancestors.end() && writer.last_write_time <= ancestor->second;
-    if (is_same_guest ? !is_loaded
-                      : counts_other_guests && IsUnknown(vm, {other, writer.last_write_time})) {
+    const bool is_loaded = ancestor != vms_[vm].ancestors.end() && write_time <= ancestor->second;
+    if (is_same_guest ? !is_loaded : counts_other_guests && IsUnknown(vm, {other, write_time}))
       return true;
-    }
   }
   return false;
 }
@@ -128,7 +133,10 @@ Status AttachmentHistory::RecordFinalRefusal(VmIndex vm, bool is_called_outdated
 }
 
 void AttachmentHistory::RecordDeletion(VmIndex vm) {
-  vms_[vm].displaced_time = std::min(vms_[vm].displaced_time, ++now_);
+  ++now_;
+  if (vms_[vm].displaced_time != kNever) return;
+  vms_[vm].displaced_time = now_;
+  vms_[vm].write_time_at_deletion = vms_[vm].last_write_time;
 }
 
 void AttachmentHistory::RollBackTo(uint64_t write_id) {
@@ -137,6 +145,7 @@ void AttachmentHistory::RollBackTo(uint64_t write_id) {
     for (LogicalTime* time : {&vm.first_use_time, &vm.displaced_time}) {
       if (*time > kept_time) *time = kNever;
     }
+    if (vm.displaced_time == kNever) vm.write_time_at_deletion = 0;
   }
 }
 

@@ -92,6 +92,8 @@ class AttachmentHistory {
     LogicalTime current_time = 0;    // Its guest still had the volume after this time.
     LogicalTime last_write_time = 0;
     LogicalTime displaced_time = kNever;
+    // If RecordDeletion set `displaced_time`, the `last_write_time` of that moment. Otherwise 0.
+    LogicalTime write_time_at_deletion = 0;
   };
 
   struct Write {
@@ -100,6 +102,8 @@ class AttachmentHistory {
   };
 
   bool IsUnknown(VmIndex vm, const Write& write) const;
+  // Returns the begin time of the last write of `writer` that may have outdated `vm`, or 0.
+  static LogicalTime GetLastEffectiveWriteTime(const Vm& writer, const Vm& vm);
   // Whether a write that `vm` does not know may have begun to take the volume.
   bool MayBeOutdated(VmIndex vm, bool counts_other_guests) const;
   void ConfirmUse(Vm& vm, LogicalTime begin_time, bool proves_possession = true);

@@ -324,6 +324,33 @@ TEST_P(AttachmentTest, P7SavedGuestIsNotRestoredAfterAForcedRecovery) {
   ExpectFenced(Restore(guest, kSecondGateway));
 }
 
+TEST_P(AttachmentTest, P7UnacknowledgedWriteOfADeletedAttachmentOutdatesASavedGuest) {
+  const SavedGuest guest = Save(owner);
+  StopVm(owner);
+  VirtualMachine& named_vm = StartVm(kSecondGateway, {.is_named = true});
+  const auto count_appended_blocks = [this] {
+    uint64_t count = 0;
+    for (size_t index = 0; index < scenario.GetNodes().size(); ++index)
+      count += scenario.FetchStatistics(index).appended_blocks;
+    return count;
+  };
+  const uint64_t block_count = count_appended_blocks();
+  for (NodeHost& node : scenario.GetNodes())
+    node.GetDisk().GetOptions().get_extra_delay = [](auto...) { return 50ms; };
+  bool is_acknowledged = false;
+  named_vm.GetClient()->session.Submit({RequestKind::kWrite, CellRange::FromBlocks(0)},
+                                       [&is_acknowledged] { is_acknowledged = true; });
+  while (count_appended_blocks() < block_count + 3) scenario.RunFor(1ms);
+  named_vm.GetGateway().Kill(KillMode::kCrash);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().get_extra_delay = nullptr;
+  StopVm(named_vm);
+  ASSERT_FALSE(is_acknowledged);
+  VirtualMachine& restored_vm = Restore(guest, kFirstGateway);
+  ExpectFenced(restored_vm);
+  StopVm(restored_vm);
+  EXPECT_NE(Read(StartVm(kFirstGateway)), first_write_id);
+}
+
 TEST_P(AttachmentTest, HandoverMovesTheGrantWithTheDestinationsFirstWrite) {
   OpenHandover(kSecondGateway);
   Write(Migrate(owner, kSecondGateway));

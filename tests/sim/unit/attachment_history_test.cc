@@ -126,6 +126,27 @@ TEST_F(AttachmentHistoryTest, RejectsAWriteAfterTheDeletionOfANamedAttachment) {
   EXPECT_FALSE(Write(first_vm_));
 }
 
+TEST_F(AttachmentHistoryTest, UnacknowledgedWriteBeforeADeletionMayOutdateASavedGuest) {
+  const size_t state = history_.SaveState(first_vm_);
+  history_.StopVm(first_vm_);
+  history_.BeginWrite(second_vm_);
+  history_.RecordDeletion(second_vm_);
+  const size_t restored_vm = Restore(state);
+  EXPECT_TRUE(history_.RecordFinalRefusal(restored_vm, /*is_called_outdated=*/true));
+  // The attach proves that the write had no effect.
+  ASSERT_TRUE(Attach(restored_vm));
+  const size_t later_state = history_.SaveState(restored_vm);
+  EXPECT_FALSE(history_.RecordFinalRefusal(Restore(later_state), /*is_called_outdated=*/true));
+}
+
+TEST_F(AttachmentHistoryTest, WriteAfterADeletionOutdatesNoSavedGuest) {
+  const size_t state = history_.SaveState(first_vm_);
+  history_.StopVm(first_vm_);
+  history_.RecordDeletion(second_vm_);
+  history_.BeginWrite(second_vm_);
+  EXPECT_FALSE(history_.RecordFinalRefusal(Restore(state), /*is_called_outdated=*/true));
+}
+
 TEST_F(AttachmentHistoryTest, ForcedRecoveryForgetsOnlyTheLostDisplacements) {
   Revoke();
   ASSERT_TRUE(Write(second_vm_, 7) && Write(second_vm_, 8));
