@@ -79,6 +79,21 @@ system.
 | 1,500 | 557 (0.66) | 483 (1.81) |
 | 5,000 | 604 (3.07) | 472 (3.89) |
 
+### A source that is seldom ready
+
+`disk-depth-1` regressed when a wait began to count as a hit only if [its source had been ready within 2 ms](node-write-path.md#sleeping-and-polling). The [deferred third copy](third-copy.md) is acknowledged
+every 4 ms, and each such event cost the long limit 100 hits, although the wait was short. A short wait for such a source now costs 4. An idle 32-core EPYC, ext4, alternating steps of 1 s:
+
+| | Depth 1: mean, ms | Server cores | Cores at 100, 500 and 1,500 Poisson writes/s |
+|---|--:|--:|--:|
+| Release 0.3, before and after the others | 0.40/0.42/0.38; 0.36/0.39/0.35 | 3.4 | |
+| Every miss costs 100 | 0.54/0.59/0.55 | 1.3 | 0.2; 0.4; 0.8 |
+| Every miss costs 8 | 0.38/0.34/0.37 | 3.5 | 0.2; 0.4; 2.2 |
+| **A long wait costs 100, and a short one for such a source 4** | 0.36/0.42/0.42 | 3.1 | 0.2; 0.4; 0.9 |
+| The same with 1 | 0.37/0.41/0.39 | 3.2 | |
+
+A cost of 8 for every miss is slightly faster, but nearly triples the CPU time of a moderate load. A thread whose waits are long behaves as before, so an idle one does too.
+
 ## What the long limit costs at full load
 
 A few alternating runs suggested that `write` had lost 5% per core since c130c08, but single runs vary by 8% with the

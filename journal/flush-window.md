@@ -39,18 +39,34 @@ a flusher yields only if its journal writes outlast an iteration. It also does n
 
 ## Decision
 
-**The window doubles with the backlog, but never falls below the fixed share.** That combination was not timed on an idle machine. Below a fill of an eighth it equals the fixed share of the tables.
+**The window doubles from 1.** The flusher's busy time, which feeds the balancer, is weighted by the window. Commit 6a059baf had kept the window at the fixed share or above, because two simulator tests failed.
+Both rules on the same kind of machine, with a 1 GiB journal and three alternating steps of 1.5 s. fio allowed 140,000 writes/s on the loop device and 81,000 on ext4, and its synchronous writes had a p99 of 0.39 and 0.67 ms.
 
-Doubling from 1 has the lower latency, and is the commit "Keep only as many flusher writes in flight as the backlog needs". It also weights the flusher's busy time by the window, for the balancer.
-It passed the store's tests and 1,631 scenario tests, but changes the simulator's timing, and two scenario tests then failed. It should return when both are explained:
+| | At least the share (6a059baf) | **Doubling from 1** | Doubling from 2 |
+|---|--:|--:|--:|
+| Loop device, closed loop, thousands of writes/s | 140/136/140 | 144/143/143 | 139/142/144 |
+| Loop device, 75,000 writes/s: mean, ms | 0.56/0.55/0.52 | 0.36/0.36/0.34 | 0.40/0.39/0.33 |
+| Its p99, ms | 1.7/1.6/1.7 | 1.3/1.3/0.9 | 1.4/1.2/0.8 |
+| ext4, closed loop | 70/78/75 | 71/69/75 | 67/66/65 |
+| ext4, 40,000 writes/s: mean, ms | 1.43/1.03/0.96 | 0.92/0.97/0.60 | 0.98/1.36/0.75 |
+| Its p99, ms | 3.8/5.6/3.2 | 1.8/1.9/1.2 | 2.0/2.7/1.8 |
+| tmpfs, closed loop | 321/337/296 | 342/330/332 | |
 
-- `walbd_sim --seed 112 --snapshots` reports "VM 10 has missed no write, and was refused". A named VM had submitted writes after that guest was saved, so the refusal looks right.
-  `AttachmentHistory::MayBeOutdated` ignores the writes of a VM that has since been displaced or deleted, as that one had.
-- `P9VolumesOfTwoGatewaysShareOneInstant/1` has a write of 10.24 ms, against a limit of 10 ms. The cause is unknown.
+### The two failures
+
+Neither was caused by the window. They reproduced only on the revision on which they were first seen, and not after its rebase.
+
+**`walbd_sim --seed 112 --snapshots` was a bug of the checker.** A named VM submitted its first writes, and its attachment was deleted 2.4 ms later, before any acknowledgement. A guest that had been saved earlier was then refused as outdated.
+`AttachmentHistory` ignored every write of a deleted attachment, although a deletion undoes none. In `P7UnacknowledgedWriteOfADeletedAttachmentOutdatesASavedGuest` the next VM reads such a write, so P7 requires the refusal.
+The checker now counts the writes that began before the deletion, unless the guest still had the volume after it.
+
+**The write of 10.24 ms in `P9VolumesOfTwoGatewaysShareOneInstant` was a bug of the replica.** The first attempt of the group snapshot had missed its hold of 4 ms, and the second held writes for up to 12 ms. The first guess was the simulator's
+disk stalls, but without them 22 of 400 seeds still had a write of over 5 ms. A commit that arrived in a mark without an entry woke no waiter until the journal wrote it, up to 10 ms later. So the command
+learned of its marker in time only from the deferred third copy, whose entry and mark arrive together. `Follower::OnMark` now notifies the waiters.
 
 ## Journal writes and cache flushes
 
-These use the window that doubles from 1. The kernel already merges the flushes of all shards that are waiting at one time: a loop device counted 15,000 flushes for about 36,000 batches.
+The kernel already merges the flushes of all shards that are waiting at one time: a loop device counted 15,000 flushes for about 36,000 batches.
 
 | Journal writes in flight | Loop device, closed loop | ext4, closed loop | ext4 at 40,000: p50, ms |
 |---|--:|--:|--:|
