@@ -70,6 +70,8 @@ struct CertificateHolder {
   std::optional<std::string> sections;  // Of its configuration after [cluster], if it has one.
 };
 
+Result<std::vector<CertificateHolder>> ParseHolders(const IssueOptions& issue);
+
 // IssueCertificates without its output. Of `issue` it uses only `role` and `is_offline`.
 Status IssueHolders(const ClusterDirectoryOptions& options, const Result<Config>& config,
                     const IssueOptions& issue, const std::vector<CertificateHolder>& holders,

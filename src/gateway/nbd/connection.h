@@ -14,6 +14,8 @@
 
 namespace walbd::nbd {
 
+inline constexpr uint32_t kExtentDescriptorSize = 8;  // In a block status reply.
+
 // The transmission phase of one connection. A small payload is copied between the stream and the
 // volume, because a slice would pin a receive chunk. A large one passes as a slice.
 class Connection final : public ExportConnection, private StreamHandler {
