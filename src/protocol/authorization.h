@@ -36,7 +36,7 @@ consteval RoleSet GetSenderRoles() {
     return kStoreClientRoles;
   } else if constexpr (AnyOf<T, AttachRequest, FollowRequest, AppendRequest, CatchUpRequest,
                              MarkRequest, ReadRequest, DetachRequest, VolumeActivity, WriterLayout,
-                             GetLayoutRequest, GetAncestorTicketRequest>) {
+                             GetLayoutRequest, GetAncestorTicketRequest, SpaceRequest>) {
     return {Role::kAdmin, Role::kController, Role::kGateway};
   } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest,
                              ListSnapshotsRequest, ListSnapshotChangesRequest>) {
@@ -48,12 +48,12 @@ consteval RoleSet GetSenderRoles() {
   } else if constexpr (AnyOf<T, ReadDoubtfulBlockRequest, AcceptDoubtfulBlockRequest>) {
     return {Role::kAdmin};
   } else {
-    static_assert(
-        AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
-              AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
-              HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply, StoreActivity,
-              ProgressReceipt, GetWitnessReply, ListSnapshotsReply, ShardRedirect, AncestorTicket>,
-        "list the message with the roles that may send it, or here if only stores do");
+    static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
+                        AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
+                        ReadBlocksReply, HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply,
+                        StoreActivity, ProgressReceipt, GetWitnessReply, ListSnapshotsReply,
+                        ShardRedirect, AncestorTicket, SpaceReply>,
+                  "list the message with the roles that may send it, or here if only stores do");
     return {};
   }
 }

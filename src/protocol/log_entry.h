@@ -21,6 +21,9 @@ inline constexpr uint64_t kMaxVolumeBlocks = kMaxVolumeSize / kBlockSize;
 inline constexpr uint32_t kMaxEntryBlocks = 64;
 // A replica's spill reserve: the most total cost of the entries above its stable seq.
 inline constexpr uint32_t kMaxUnstableBlocks = 2048;
+// A store allocates space in extents. One has as many blocks as a checksum page describes: 127 in
+// each of its 8 sectors.
+inline constexpr uint32_t kExtentBlocks = 1016;
 
 using BlockChecksums = absl::InlinedVector<uint32_t, 4>;
 
@@ -36,6 +39,12 @@ struct BlockRange {
   bool operator==(const BlockRange&) const = default;
   static void VisitFields(auto& self, auto& visit) { visit(self.first, self.count); }
 };
+
+// The logical indexes of the extents that `blocks` overlaps, as a half-open range.
+inline uint32_t GetFirstExtentIndex(BlockRange blocks) { return blocks.first / kExtentBlocks; }
+inline uint32_t GetEndExtentIndex(BlockRange blocks) {
+  return DivideRoundingUp(blocks.GetEnd(), kExtentBlocks);
+}
 
 // Seqs start at 1 and have no gaps. The empty log ends at (0, 0).
 struct LogPosition {

@@ -47,6 +47,6 @@ using Message = std::variant<
     SaveTombstoneRequest, ReadDoubtfulBlockRequest, ReadDoubtfulBlockReply,
     AcceptDoubtfulBlockRequest, ShardRedirect, WriterLayout, ListSnapshotsRequest,
     ListSnapshotsReply, ListSnapshotChangesRequest, ReadSnapshotRequest, ListSnapshotBlocksRequest,
-    GetAncestorTicketRequest, AncestorTicket>;
+    GetAncestorTicketRequest, AncestorTicket, SpaceRequest, SpaceReply>;
 
 }  // namespace walbd

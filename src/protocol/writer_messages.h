@@ -240,13 +240,38 @@ struct Progress {
   // Another replica in its shard needs the capacity that paced volumes leave, so the member counts
   // as lagging for this volume too.
   bool has_starved_replica = false;
+  bool is_low_on_space = false;  // Its store may run out of extents. See SpaceRequest.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
           self.window_blocks, self.flusher_load_percent, self.has_small_requests,
           self.is_resyncing);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(240, self.has_starved_replica); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(240, self.has_starved_replica);
+    visit(36, self.is_low_on_space);
+  }
+};
+
+inline constexpr size_t kMaxSpaceRequestExtents = 4096;
+
+// Asks a replica that has reported `is_low_on_space` to allocate extents for writes that have no
+// seq yet. It keeps each until an entry above `after_seq` covers a part of it, or it stops
+// following.
+struct SpaceRequest {
+  uint64_t after_seq = 0;
+  std::vector<uint32_t> extent_indexes;  // Logical, in order of priority.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.after_seq, self.extent_indexes); }
+};
+
+struct SpaceReply {
+  std::vector<uint32_t> granted_indexes;
+  std::vector<uint32_t> refused_indexes;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.granted_indexes, self.refused_indexes);
+  }
 };
 
 enum class ReadKind : uint8_t { kData, kAllocation, kLast = kAllocation };

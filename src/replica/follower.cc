@@ -1,5 +1,6 @@
 #include "replica/follower.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace walbd {
@@ -70,6 +71,21 @@ void Follower::OnMark(const MarkRequest& request) {
   ScheduleProgress();
 }
 
+void Follower::OnSpaceRequest(const SpaceRequest& request) {
+  const uint64_t extent_count = DivideRoundingUp(core_.GetBlockCount(), kExtentBlocks);
+  if (request.extent_indexes.size() > kMaxSpaceRequestExtents ||
+      std::ranges::any_of(request.extent_indexes,
+                          [=](uint32_t index) { return index >= extent_count; })) {
+    return writer_.Fail({ErrorCode::kCorruption, "a space request is too large or out of range"});
+  }
+  SpaceReply reply;
+  for (const uint32_t index : request.extent_indexes) {
+    const bool is_pinned = core_.log.TryPinExtent(index, request.after_seq);
+    (is_pinned ? reply.granted_indexes : reply.refused_indexes).push_back(index);
+  }
+  writer_.Send(reply);
+}
+
 bool Follower::IsCurrent() const {
   const LogPosition last_position = queue_.GetLastPosition();
   return last_position.epoch == core_.metadata.promised_epoch &&
@@ -93,6 +109,7 @@ void Follower::SendProgress() {
                                  core_.known_commit_seq)) {
     core_.context.GetBackground().ReportStarvedReplica();
   }
+  has_reported_low_space_ = core_.log.IsLowOnSpace();
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
@@ -102,7 +119,8 @@ void Follower::SendProgress() {
                .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
                .has_small_requests = core_.log.HasSmallRequests(),
                .is_resyncing = core_.IsResyncing(),
-               .has_starved_replica = core_.context.GetBackground().HasStarvedReplica()});
+               .has_starved_replica = core_.context.GetBackground().HasStarvedReplica(),
+               .is_low_on_space = has_reported_low_space_});
 }
 
 }  // namespace walbd

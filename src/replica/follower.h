@@ -19,17 +19,22 @@ class Follower {
   ~Follower() {
     core_.last_resent_seq.reset();
     core_.known_commit_seq = 0;
+    core_.log.UnpinExtents();
   }
 
   void OnAppend(AppendRequest& request);
   void OnCatchUp(CatchUpRequest& request);
   void OnMark(const MarkRequest& request);
+  void OnSpaceRequest(const SpaceRequest& request);
   void ApplyMarks(const LogMarks& marks);
   void Commit(uint64_t seq) { queue_.Commit(seq); }
 
   void AppendAdmittedEntries() { queue_.AppendAdmittedEntries(); }
   // Reports the log's state at the end of this loop iteration.
   void ScheduleProgress() { progress_timer_.Defer(); }
+  void ReportSpaceChange() {
+    if (core_.log.IsLowOnSpace() != has_reported_low_space_) ScheduleProgress();
+  }
 
   // False while it has yet to reach the entries that the writer sends.
   bool IsCurrent() const;
@@ -50,6 +55,7 @@ class Follower {
   TimePoint release_time_;  // When `released_seq_` last changed.
   uint64_t confirmation_round_ = 0;
   bool is_streaming_ = false;
+  bool has_reported_low_space_ = false;
   // One entry at a time is timed until it is acknowledged. The seq is 0 if none is.
   uint64_t timed_seq_ = 0;
   TimePoint timed_arrival_time_;

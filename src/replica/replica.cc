@@ -150,6 +150,8 @@ void Replica::OnWriterMessage(Message& message) {
     follower_->OnMark(*mark);
   } else if (auto* catch_up = std::get_if<CatchUpRequest>(&message)) {
     follower_->OnCatchUp(*catch_up);
+  } else if (const auto* space_request = std::get_if<SpaceRequest>(&message)) {
+    follower_->OnSpaceRequest(*space_request);
   } else if (const auto* report = std::get_if<VolumeActivity>(&message)) {
     activity_.report = std::make_unique<VolumeActivity>(*report);
     activity_.report_time = core_.loop.GetTime();

@@ -63,6 +63,10 @@ class Replica : private ReplicaLog::Observer {
   std::string GetDisconnectedOwnerName() const { return promises_.GetDisconnectedOwnerName(); }
   // A message on the exchange that holds the claim.
   void OnWriterMessage(Message& message);
+  // Tells an idle writer if Progress::is_low_on_space has changed.
+  void ReportSpaceChange() {
+    if (follower_) follower_->ReportSpaceChange();
+  }
 
   // Whether it and its peers stream from a writer, and it has no background work, so that a move to
   // another shard, which restarts it, costs only that writer's next attach.

@@ -56,6 +56,7 @@ void ReplicaSet::CheckForPause() {
       replica->ReserveForLastSession(kReservationTimeout);
     }
   }
+  for (const auto& [replica_id, replica] : replicas_) replica->ReportSpaceChange();
   if (!replicas_.empty()) pause_check_timer_.Start(kPauseCheckInterval);
 }
 
@@ -107,7 +108,8 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
   std::visit(
       [&]<typename T>(T& request) {
         if constexpr (AnyOf<T, AppendRequest, ReadRequest, MarkRequest, CatchUpRequest,
-                            FollowRequest, DetachRequest, VolumeActivity, WriterLayout>) {
+                            FollowRequest, DetachRequest, VolumeActivity, WriterLayout,
+                            SpaceRequest>) {
           monitor_.ScheduleCheck();
           // A writer may still be sending after it lost its claim.
           const auto claimed = client.link->claimed_replicas.find(client.tag);

@@ -17,7 +17,7 @@ inline constexpr uint32_t kPreallocationWriteCount = 8;
 
 struct MappedExtent {
   uint32_t extent = kNoExtent;
-  uint32_t pending_write_count : 26 = 0;  // Unflushed entries that write to it.
+  uint32_t pending_write_count : 26 = 0;  // Unflushed entries that write to it, and its pin.
   uint32_t is_checkpointed : 1 = false;   // A checkpoint has, or is about to get, the mapping.
   uint32_t write_count : 5 = 0;           // Up to kPreallocationWriteCount.
 };

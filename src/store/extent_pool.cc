@@ -16,7 +16,8 @@ uint64_t SumShardCounts(std::span<const uint64_t> counts) {
 
 }  // namespace
 
-ExtentPool::ExtentPool(uint32_t extent_count) : free_count_(extent_count) {
+ExtentPool::ExtentPool(uint32_t extent_count)
+    : free_count_(extent_count), spare_count_(extent_count) {
   free_extents_.addRange(0, extent_count);
 }
 
@@ -25,9 +26,9 @@ uint64_t ExtentPool::GetFreeCount() const {
   return free_count_;
 }
 
-uint64_t ExtentPool::GetSpareCount() const {
-  const std::scoped_lock lock(mutex_);
-  return free_count_ - std::min(free_count_, CountWithheld());
+void ExtentPool::PublishSpareCount() {
+  spare_count_.store(free_count_ - std::min(free_count_, CountWithheld()),
+                     std::memory_order_relaxed);
 }
 
 bool ExtentPool::IsFree(uint32_t extent) const {
@@ -40,6 +41,7 @@ bool ExtentPool::Claim(const Roaring& extents) {
   if (!extents.isSubset(free_extents_)) return false;
   free_extents_ -= extents;
   free_count_ -= extents.cardinality();
+  PublishSpareCount();
   return true;
 }
 
@@ -64,21 +66,23 @@ uint32_t ExtentPool::TakeExtent(uint32_t shard_index) {
   last_group_indexes_[shard_index] = extent / kGroupExtents;
   free_extents_.remove(extent);
   --free_count_;
+  PublishSpareCount();
   return extent;
 }
 
 void ExtentPool::Withhold(uint32_t shard_index, WithheldExtents withheld) {
   const std::scoped_lock lock(mutex_);
   StoreWithheld(shard_index, withheld);
+  PublishSpareCount();
 }
 
 bool ExtentPool::TryWithhold(uint32_t shard_index, WithheldExtents withheld) {
   const std::scoped_lock lock(mutex_);
   const WithheldExtents previous{guaranteed_counts_[shard_index], estimated_counts_[shard_index]};
   StoreWithheld(shard_index, withheld);
-  if (CountWithheld() <= free_count_) return true;
-  StoreWithheld(shard_index, previous);
-  return false;
+  const bool is_covered = CountWithheld() <= free_count_;
+  is_covered ? PublishSpareCount() : StoreWithheld(shard_index, previous);
+  return is_covered;
 }
 
 uint32_t ExtentPool::Allocate(uint32_t shard_index, WithheldExtents withheld) {
@@ -98,6 +102,7 @@ bool ExtentPool::TryAllocateSpare(uint32_t extent) {
   const std::scoped_lock lock(mutex_);
   if (free_count_ <= CountWithheld() || !free_extents_.removeChecked(extent)) return false;
   --free_count_;
+  PublishSpareCount();
   return true;
 }
 
@@ -105,6 +110,7 @@ void ExtentPool::Free(uint32_t extent) {
   const std::scoped_lock lock(mutex_);
   WALBD_CHECK(free_extents_.addChecked(extent));
   ++free_count_;
+  PublishSpareCount();
 }
 
 uint64_t ExtentPool::SetReservation(uint32_t shard_index, uint64_t extent_count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -29,7 +30,7 @@ class ExtentPool {
   explicit ExtentPool(uint32_t extent_count);
 
   uint64_t GetFreeCount() const;
-  uint64_t GetSpareCount() const;
+  uint64_t GetSpareCount() const { return spare_count_.load(std::memory_order_relaxed); }
   bool IsFree(uint32_t extent) const;
 
   // Allocates `extents` for a recovery. Returns false, with no effect, if one is not free.
@@ -58,12 +59,14 @@ class ExtentPool {
 
   // The caller holds `mutex_`.
   uint64_t CountWithheld() const;
+  void PublishSpareCount();
   void StoreWithheld(uint32_t shard_index, WithheldExtents withheld);
   uint32_t TakeExtent(uint32_t shard_index);
 
   mutable std::mutex mutex_;
   Roaring free_extents_;
   uint64_t free_count_ = 0;
+  std::atomic<uint64_t> spare_count_;  // Each acknowledgement reads it, without `mutex_`.
   std::array<std::optional<uint32_t>, kMaxShardCount> last_group_indexes_;
   ShardCounts guaranteed_counts_{};
   ShardCounts estimated_counts_{};

@@ -92,6 +92,13 @@ class ReplicaLog {
   virtual bool TryAdmitInherited(const LogEntry& entry) = 0;
   // False if the file system is full and the rest of the journal is reserved for deletions.
   virtual bool HasSpaceForAttach() const = 0;
+  // Whether the store is overcommitted, and the writes in flight could use up its spare extents.
+  virtual bool IsLowOnSpace() const = 0;
+  // Maps the extent at `logical_index`, and keeps it mapped until an entry above `after_seq` covers
+  // a part of it. Returns false if no extent is spare, or an earlier entry waits for space. A pin
+  // is not durable.
+  virtual bool TryPinExtent(uint32_t logical_index, uint64_t after_seq) = 0;
+  virtual void UnpinExtents() = 0;
   // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,
   // which need not be aligned, is copied or kept. Appends of one loop iteration share a journal
   // write.

@@ -5,6 +5,11 @@
 namespace walbd {
 namespace {
 
+// A store is low on space below a sixteenth of its extents, plus what two writers can have in
+// flight.
+constexpr uint64_t kLowSpaceDivisor = 16;
+constexpr uint64_t kMinLowSpaceExtentCount = kMaxUnstableBlocks;
+
 class StoredCopier final : public ReplicaLog::Copier {
  public:
   StoredCopier(const StoreCore& core, ReplicaRecord& record, Flusher& flusher)
@@ -130,8 +135,51 @@ void StoredReplica::LoadDiscardedPages(BlockRange blocks) {
   });
 }
 
+bool StoredReplica::IsLowOnSpace() const {
+  return core_.shared->options.overcommit_ratio > 1 &&
+         core_.shared->extents.GetSpareCount() <
+             core_.shared->superblock.GetDataExtentCount() / kLowSpaceDivisor +
+                 kMinLowSpaceExtentCount;
+}
+
+bool StoredReplica::TryPinExtent(uint32_t logical_index, uint64_t after_seq) {
+  if (record_.is_blocked) return false;
+  if (!record_.extents.Contains(logical_index) && !core_.region.TryHoldExtents(1)) {
+    core_.loop.CountEvent("store.no_free_extent");
+    return false;
+  }
+  if (pins_.insert_or_assign(logical_index, after_seq).second)
+    ++core_.region.MapExtent(record_.extents, logical_index).pending_write_count;
+  return true;
+}
+
+void StoredReplica::UnpinExtents() {
+  if (pins_.empty()) return;
+  for (const auto& [logical_index, after_seq] : std::exchange(pins_, {})) {
+    --record_.extents.Find(logical_index)->pending_write_count;
+    record_.possibly_empty_indexes.push_back(logical_index);
+  }
+  record_.flush_requests.push_back({0, [] {}});  // A round frees the extents that are empty.
+  flusher_.OnRequest();
+}
+
+// A write entry has its own pending count by now.
+void StoredReplica::UnpinCoveredExtents(const LogEntry& entry) {
+  auto pin = pins_.lower_bound(GetFirstExtentIndex(entry.blocks));
+  while (pin != pins_.end() && pin->first < GetEndExtentIndex(entry.blocks)) {
+    if (entry.position.seq <= pin->second) {
+      ++pin;
+      continue;
+    }
+    --record_.extents.Find(pin->first)->pending_write_count;
+    if (entry.kind == EntryKind::kZero) record_.possibly_empty_indexes.push_back(pin->first);
+    pin = pins_.erase(pin);
+  }
+}
+
 void StoredReplica::Append(const LogEntry& entry) {
   core_.AddEntry(record_, core_.journal.AddEntry(record_.id, entry));
+  if (!pins_.empty() && entry.HasBlocks()) UnpinCoveredExtents(entry);
   core_.journal.TouchOpenBatch(record_);
   core_.statistics.appended_blocks += entry.checksums.size();
   if (entry.kind == EntryKind::kSnapshot) snapshots_.OnStateCreated();

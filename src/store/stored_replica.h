@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 
 #include "store/block_lister.h"
@@ -49,6 +50,9 @@ class StoredReplica final : public ReplicaLog {
   bool HasSpaceForAttach() const override {
     return !core_.device.IsWaitingForSpace() || core_.throttle.HasSpaceForAttach();
   }
+  bool IsLowOnSpace() const override;
+  bool TryPinExtent(uint32_t logical_index, uint64_t after_seq) override;
+  void UnpinExtents() override;
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   uint8_t SampleFlusherLoadPercent() override { return core_.throttle.SampleFlusherLoadPercent(); }
@@ -107,11 +111,14 @@ class StoredReplica final : public ReplicaLog {
   bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
   // A discard needs no snapshot space for its holes, once their checksum pages are in memory.
   void LoadDiscardedPages(BlockRange blocks);
+  void UnpinCoveredExtents(const LogEntry& entry);
 
   StoreCore& core_;
   Flusher& flusher_;
   ReplicaRecord& record_;
   bool is_loading_pages_ = false;
+  // The `after_seq` of each pin, by logical index. A pin counts as a pending write of its extent.
+  std::map<uint32_t, uint64_t> pins_;
   ReplicaReader reader_;
   BlockLister lister_;
   PageVerifier verifier_{core_, record_};

@@ -19,8 +19,6 @@ inline constexpr uint64_t kHeaderRegionSize = kMiB;
 inline constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, 512 * kKiB};
 inline constexpr std::array<uint64_t, 2> kRootOffsets = {256 * kKiB, 768 * kKiB};
 
-// An extent has as many blocks as one checksum page describes: 127 in each of its 8 sectors.
-inline constexpr uint32_t kExtentBlocks = 1016;
 inline constexpr uint64_t kExtentSize = kExtentBlocks * kBlockSize;
 // The extents that share a delta page.
 inline constexpr uint32_t kGroupExtents = 32;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <roaring/roaring.hh>
 #include <utility>
 #include <vector>
 
@@ -15,6 +16,28 @@ void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch) {
   slot.request.entry = std::move(entry);
   slot.done = std::move(done);
   slot.is_patch = is_patch;
+}
+
+// PartialWriter may put entries with `done` between two parts of a write. They overlap the second
+// part, which therefore cannot pass the first.
+bool LogWindow::MoveReadyEntryFirst(absl::FunctionRef<bool(const LogEntry&)> is_ready) {
+  const auto first = slots_.end() - static_cast<ptrdiff_t>(CountUnnumbered());
+  Roaring passed_blocks;
+  for (auto slot = first; slot != slots_.end(); ++slot) {
+    const BlockRange blocks = slot->request.entry.blocks;
+    if ((slot != first && !std::prev(slot)->done) || !is_ready(slot->request.entry) ||
+        roaring_bitmap_range_cardinality(&passed_blocks.roaring, blocks.first, blocks.GetEnd()) >
+            0) {
+      passed_blocks.addRange(blocks.first, blocks.GetEnd());
+      continue;
+    }
+    const uint64_t cost = slot->request.entry.GetCost();
+    slot->cost_before = first->cost_before;
+    for (auto passed = first; passed != slot; ++passed) passed->cost_before += cost;
+    std::rotate(first, slot, std::next(slot));
+    return true;
+  }
+  return false;
 }
 
 void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {

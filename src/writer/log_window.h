@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -52,6 +54,10 @@ class LogWindow {
   // Queues an unnumbered write or zero entry. `done` may be empty. An entry `is_patch` if it writes
   // a whole block for a client's write of a part of it.
   void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
+  // Moves the first unnumbered entry that `is_ready` and may pass those before it to their front.
+  // Returns false if there is none. An entry passes neither one that it overlaps, nor an entry
+  // without `done` directly before it, which its own `done` completes too.
+  bool MoveReadyEntryFirst(absl::FunctionRef<bool(const LogEntry&)> is_ready);
   void NumberNext(uint64_t epoch, TimePoint now);
   // Numbers an entry that changes no content, ahead of the unnumbered writes: a snapshot's marker,
   // or a copy of inherited blocks. It is sent again like a write, but is none for HasPendingWrites.

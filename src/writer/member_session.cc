@@ -121,6 +121,7 @@ void MemberSession::Detach(const LogMarks& marks) {
 void MemberSession::Follow(const FollowRequest& request) {
   WALBD_CHECK(state_ == State::kPromised);
   state_ = State::kMatching;
+  space_grants_ = {};
   RecordSentMarks(request.marks);
   exchange_->Send(request);
 }
@@ -183,6 +184,10 @@ void MemberSession::OnMessage(Message& message) {
     }
   } else if (auto* rejection = std::get_if<Rejection>(&message)) {
     if (rejection->request_id == request_.request_id) OnRejection(*rejection);
+  } else if (const auto* space_reply = std::get_if<SpaceReply>(&message)) {
+    if (!IsFollowing()) return;
+    space_grants_.RecordReply(*space_reply);
+    handler_.OnProgress(*this);
   } else if (const auto* receipt = std::get_if<ProgressReceipt>(&message)) {
     receipt_ = *receipt;
   } else if (const auto* update = std::get_if<GetLayoutReply>(&message)) {

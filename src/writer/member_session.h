@@ -11,6 +11,7 @@
 #include "io/event_loop.h"
 #include "protocol/store_client.h"
 #include "writer/log_window.h"
+#include "writer/space_grants.h"
 #include "writer/write_pacer.h"
 
 namespace walbd {
@@ -36,6 +37,7 @@ class MemberSession : private Exchange::Handler {
     virtual ~Handler() = default;
     // The state became kUnreachable, kRejected or kPromised.
     virtual void OnAttachEvent(MemberSession& member) = 0;
+    // The member has reported its progress, or answered a SpaceRequest.
     virtual void OnProgress(MemberSession& member) = 0;
     virtual void OnReadReply(MemberSession& member, Message& reply) = 0;
     // The member has new settings, and keeps following.
@@ -70,6 +72,7 @@ class MemberSession : private Exchange::Handler {
   TimePoint GetAnswerChangeTime() const { return answer_change_time_; }
   // The last report. Only its stable_seq is meaningful unless the member is following.
   const Progress& GetProgress() const { return progress_; }
+  SpaceGrants& GetSpaceGrants() { return space_grants_; }
   bool HasPromised() const { return state_ >= State::kPromised; }
   bool IsRejectedFor(RejectionReason reason) const {
     return GetRejection() != nullptr && GetRejection()->reason == reason;
@@ -125,12 +128,13 @@ class MemberSession : private Exchange::Handler {
   // Returns when the member was last sent marks.
   TimePoint GetMarksTime() const { return marks_time_; }
   void ExpediteMarks() { marks_time_ = TimePoint::min(); }
-  // The next four require that the member is following.
+  // The next five require that the member is following.
   void SendMarks(const LogMarks& marks, uint64_t confirmation_round = 0);
   void SendWitness(const CommitWitness& witness) {
     exchange_->Send(MarkRequest{.marks = sent_marks_, .witness = witness});
   }
   void SendRead(const ReadRequest& request) { exchange_->Send(request); }
+  void SendSpaceRequest(const SpaceRequest& request) { exchange_->Send(request); }
   void SendActivity(const VolumeActivity& activity) { exchange_->Send(activity); }
 
   // Makes the next SendEntries renew the catch-up request, or stream if the window allows it.
@@ -177,6 +181,7 @@ class MemberSession : private Exchange::Handler {
   uint64_t replay_end_seq_ = 0;            // Of the last catch-up request.
   uint64_t acknowledged_entry_count_ = 0;  // In the current cycle of the WritePacer.
   bool is_nearly_equal_ = false;
+  SpaceGrants space_grants_;
   Backoff retry_delay_;
   Timer retry_timer_;
 };

@@ -306,6 +306,7 @@ void Replicator::SendEntries() {
   if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite() &&
       !is_held) {
     NumberEntries();
+    space_gate_.RequestSpace();
   }
   third_copy_delay_.Update();
   for (const auto& member : members_) {
@@ -417,7 +418,7 @@ void Replicator::NumberEntries() {
   while (window_.CountUnnumbered() > 0) {
     const uint64_t uncommitted_blocks =
         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq());
-    if (uncommitted_blocks >= kMaxUncommittedBlocks) return;
+    if (uncommitted_blocks >= kMaxUncommittedBlocks || !space_gate_.SelectNextEntry()) return;
     const uint64_t free_blocks =
         std::min(kMaxUncommittedBlocks - uncommitted_blocks,
                  bulk_window_.GetFreeBlocks(window_.GetNextCost(), uncommitted_blocks));
@@ -431,6 +432,7 @@ void Replicator::NumberEntries() {
       }
     }
     window_.NumberNext(attacher_.GetEpoch().epoch, now);
+    space_gate_.OnEntryNumbered(window_.GetRequest(window_.GetLastSeq()).entry);
   }
 }
 

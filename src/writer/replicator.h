@@ -12,6 +12,7 @@
 #include "writer/member_session.h"
 #include "writer/ownership_proposer.h"
 #include "writer/read_dispatcher.h"
+#include "writer/space_gate.h"
 #include "writer/third_copy_delay.h"
 #include "writer/witness_keeper.h"
 #include "writer/write_pacer.h"
@@ -23,7 +24,8 @@ inline constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
 
 // A volume of whole blocks: numbers entries, sends them to every member and commits them by quorum.
 //
-// Entries take effect in the order of the Append calls. Only an entry of the writer's own epoch
+// Overlapping entries take effect in the order of the Append calls, and others too unless the
+// SpaceGate holds one. Only an entry of the writer's own epoch
 // commits by counting. After attaching again, the entries that were waiting for a quorum are sent
 // again in order, except those that the adopted log holds. Its history may be too short to show
 // which. The blocks then pass through older values, so reads wait until the resent entries commit.
@@ -114,6 +116,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   bool has_paced_in_phase_ = false;
   MemberSessions members_;
   BulkWindow bulk_window_{loop_, members_, [this] { OnSendTimer(); }};
+  SpaceGate space_gate_{loop_, layout_, members_, window_, [this] { OnSendTimer(); }};
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;
   ReadDispatcher reads_;

@@ -33,7 +33,6 @@ EXPECTED_FAILURES = [
     ("store/delete_on_full_xfs", 25, RACY),
     ("store/full_disk_at_first_start", 40, RACY),
     ("store/lost_page_write_before_switch", 30, RACY),
-    ("store/overcommit_full", 40, STRICT),
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),
     ("store/slow_replica_stays_behind", 40, RACY),
@@ -49,6 +48,7 @@ SLOW_NODE_SCRIPT = "stress/slow_node_delays_writes"
 PASSING_COMMANDS = [
     "virsh_migration --front-end vhost-user",
     "virsh_migration --front-end nbd",
+    "store/overcommit_full",
     # One disk has missed the write of a checksum page before format version 3.
     "store/lost_page_write_before_switch --control",
 ]

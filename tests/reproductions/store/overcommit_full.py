@@ -1,9 +1,9 @@
-"""A discard cannot free a full overcommitted store.
+"""A discard frees a full overcommitted store.
 
 Steps: write to new extents of a volume until a write waits for space (64 writes with --control).
 Discard the volume's first 256 MiB, as `fstrim` does.
 Expected: the discard completes, and frees the space that the write needs.
-Actual: it waits behind that write.
+In release 0.3 it waits behind that write.
 """
 from scenario import *
 

@@ -47,6 +47,8 @@ ClusterOptions GenerateClusterOptions(Random& random) {
     block_count = GenerateVolumeBlockCount(random);
   }
   options.node = GenerateNodeOptions(random);
+  // A simulated store that is overcommitted is always low on space.
+  if (options.volume_block_counts.front() % 4 == 0) options.node.store.overcommit_ratio = 2;
   options.network = GenerateNetworkOptions(random);
   options.controller.node_down_timeout = ChooseValue<Duration>(random, {2s, 8s, 10min});
   options.controller.abandoned_operation_timeout = 20s;

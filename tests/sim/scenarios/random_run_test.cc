@@ -125,6 +125,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.refused",
       "writer.refused_by_record",
       "writer.settings_applied",
+      "writer.space_requested",
       "writer.standby_maintenance",
       "writer.start_timeout",
       "writer.takeover",

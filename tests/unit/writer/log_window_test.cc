@@ -41,6 +41,28 @@ TEST_F(LogWindowTest, NewEpochRenumbersOnlyTheEntriesThatAwaitAQuorum) {
   EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11}));
 }
 
+TEST_F(LogWindowTest, ReadyEntryPassesOnlyIndependentEntries) {
+  StartEpoch(1, 1);
+  window_.Push({.kind = EntryKind::kWrite, .blocks = {10, 4}}, [](const Status&) {});
+  window_.Push({.kind = EntryKind::kZero, .blocks = {13, 2}}, nullptr);  // It overlaps the write.
+  PushZero(20);  // Its callback also completes the previous entry.
+  PushZero(14);  // It overlaps the first discard.
+  PushZero(30);
+  const auto is_zero = [](const LogEntry& entry) { return entry.kind == EntryKind::kZero; };
+
+  ASSERT_TRUE(window_.MoveReadyEntryFirst(is_zero));
+  EXPECT_EQ(window_.GetNextCost(), 1);
+  window_.NumberNext(1, {});
+  EXPECT_FALSE(window_.MoveReadyEntryFirst(is_zero));
+  EXPECT_EQ(window_.GetNextCost(), 4);
+  EXPECT_EQ(window_.GetUnnumberedCost(), 7);
+
+  while (window_.MoveReadyEntryFirst([](const LogEntry&) { return true; }))
+    window_.NumberNext(1, {});
+  window_.CompleteThrough(window_.GetLastSeq(), {});
+  EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{30, 20, 14}));
+}
+
 // Epoch 1 has the entries of blocks 10 to 13 at seqs 2 to 5, of which the first has completed.
 class AdoptedEntryTest : public LogWindowTest {
  protected:
