@@ -125,6 +125,9 @@ add_executable(walbd_store_bench bench/store_bench.cc)
 target_link_libraries(walbd_store_bench PRIVATE walbd_store CLI11::CLI11 nlohmann_json::nlohmann_json
                       walbd_jemalloc)
 
+add_executable(walbd_progress_load bench/progress_load.cc)
+target_link_libraries(walbd_progress_load PRIVATE walbd_config CLI11::CLI11 walbd_jemalloc)
+
 add_library(walbd_block_table bench/full_node/block_table.cc)
 target_link_libraries(walbd_block_table PUBLIC walbd_load_generator walbd_store)
 add_executable(walbd_fill_store bench/full_node/fill_store.cc)
