@@ -26,6 +26,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [The throttle](throttle.md)
 - [One node with 200 full volumes](full-node.md)
 - [Sparse store files](sparse-files.md)
+- [Discards on a full overcommitted store](full-store-discards.md)
 - [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
 - [The store's thread: cost per write, long steps and restart](store-latency.md)
 - [The node's cost for each write](node-write-path.md)

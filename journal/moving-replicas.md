@@ -98,7 +98,7 @@ At 88% the first move started after six minutes, and two minutes later each stor
 stall on the loaded machine was 193 ms. That is more moves than the threshold needs, which is 12 a store. A probable cause is that a new replica's average
 starts at zero, so a volume whose three replicas have all moved looks idle for some minutes. The client limited the rate, which did not change.
 
-Not done: `fstrim` on a full store ([open](bugs/overcommit_full.md)).
+`fstrim` on a full store [came later](full-store-discards.md).
 
 ## The rules in release 0.4
 

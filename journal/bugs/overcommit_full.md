@@ -1,6 +1,6 @@
 # A discard cannot free a full overcommitted store
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -15,4 +15,6 @@ that omitted the waiting writes and numbered the independent discards first. Tha
 inherit a waiting write and never start, which [blocked reads too](discard_on_full_store_blocks_reads.md).
 A reserve of extents was rejected, because any number of writes may precede the discard.
 
-**Test.** `tests/reproductions/store/overcommit_full.py`, which is expected to fail.
+**Fix.** A write [gets its seq only when a quorum has its extents](../full-store-discards.md), and discards pass it until then.
+
+**Test.** `tests/reproductions/store/overcommit_full.py` and `FullStoreDiscardTest`.
