@@ -17,10 +17,12 @@ bool ExtensionTable::Parse(ByteSpan input) {
   return std::ranges::is_sorted(entries_, {}, &Entry::struct_index);
 }
 
-std::optional<ByteSpan> ExtensionTable::Find(uint32_t struct_index, uint8_t tag) const {
-  for (auto entry = std::ranges::lower_bound(entries_, struct_index, {}, &Entry::struct_index);
-       entry != entries_.end() && entry->struct_index == struct_index; ++entry) {
-    if (entry->tag == tag) return entry->value;
+std::optional<ByteSpan> ExtensionTable::Find(uint32_t struct_index, uint8_t tag) {
+  while (next_index_ < entries_.size() && entries_[next_index_].struct_index < struct_index)
+    ++next_index_;
+  for (size_t index = next_index_;
+       index < entries_.size() && entries_[index].struct_index == struct_index; ++index) {
+    if (entries_[index].tag == tag) return entries_[index].value;
   }
   return std::nullopt;
 }

@@ -181,6 +181,8 @@ class Decoder {
   ByteSpan GetRemainingBytes() const { return input_; }
 
  private:
+  static constexpr size_t kMaxReservedBytesPerInputByte = 4;
+
   void ReadBytes(void* output, size_t size) {
     valid_ = valid_ && size <= input_.size();
     if (!valid_ || size == 0) return;
@@ -213,6 +215,10 @@ class Decoder {
     } else if constexpr (std::ranges::range<T>) {
       const auto count = ReadAtMost<uint32_t>(input_.size());
       value.clear();
+      if constexpr (requires { value.reserve(count); }) {
+        const size_t max_count = kMaxReservedBytesPerInputByte * input_.size() / sizeof(value[0]);
+        value.reserve(count < max_count ? count : max_count);
+      }
       while (valid_ && value.size() < count) DecodeValue(value.emplace_back());
     } else {
       T::VisitFields(value, *this);
@@ -228,7 +234,8 @@ class ExtensionTable {
  public:
   // Returns false unless `input` is a sequence of extensions in the order of their structs.
   [[nodiscard]] bool Parse(ByteSpan input);
-  std::optional<ByteSpan> Find(uint32_t struct_index, uint8_t tag) const;
+  // `struct_index` does not decrease from one call to the next.
+  std::optional<ByteSpan> Find(uint32_t struct_index, uint8_t tag);
 
  private:
   struct Entry {
@@ -238,6 +245,7 @@ class ExtensionTable {
   };
 
   std::vector<Entry> entries_;
+  size_t next_index_ = 0;  // The entries before it belong to earlier structs.
 };
 
 // Returns false unless `input` is exactly one well-formed record of `values`.
