@@ -128,7 +128,8 @@ class StoreQueries {
         co_await CallIdempotent(client_, store, std::move(request), kMaxRequestDuration);
     if (reply) {
       last_reply_time_ = loop_.GetTime();
-      std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
+      if (!std::ranges::is_sorted(reply->replicas, {}, &ReplicaStatus::replica_id))
+        std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
     }
     // Its replicas cannot serve, although an idle one looks current.
     if (reply && !reply->device_fault.empty()) {

@@ -229,14 +229,16 @@ Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
                         shards[index]);
   };
   co_await RunConcurrently(store_.GetLoop(), shards.size(), shards.size(), read_shard);
-  std::vector<VolumeRecord> records;
+  // A record is large, so the sort moves only pointers.
+  std::vector<std::pair<std::string_view, VolumeRecord*>> by_name;
   for (auto& shard : shards) {
     if (!shard) co_return std::move(shard);
-    std::ranges::move(*shard, std::back_inserter(records));
+    for (VolumeRecord& record : *shard) by_name.emplace_back(record.layout.name, &record);
   }
-  std::ranges::sort(records, {}, [](const VolumeRecord& record) -> const std::string& {
-    return record.layout.name;
-  });
+  std::ranges::sort(by_name);
+  std::vector<VolumeRecord> records;
+  records.reserve(by_name.size());
+  for (const auto& [name, record] : by_name) records.push_back(std::move(*record));
   co_return records;
 }
 
