@@ -78,11 +78,29 @@ creation took 63 s, and etcd used about 1 ms of CPU time for each of its 120,000
 
 Pushing faults through etcd would need no poll, but misses a store that hangs while its node holds a lease. A survey that a change starts still covers the whole cluster.
 
-Progress is still one transaction a second for each busy node. At 600 nodes each took 1.1 ms of etcd's CPU time, so 2,000 nodes need about 2.3 cores on top of the 1.3 that they took
-without volumes. Merging them in a relay was not built.
 
 A returning rack's stall is TLS: 20 nodes took 2.7 CPU-seconds of handshakes within 0.4 s, on the cores that all processes of `bench/fleet` share. Giving the handshake threads a time slice
 of 20 ms, so that I/O threads preempt them, gained nothing: 54, 62 and 87 ms against 37, 56 and 64 ms with 60 nodes on ten cores.
+
+### Progress records
+
+A busy node sends one transaction a second for all its stores, whatever their volumes. The guess, from a capacity of 2,500 transactions/s, was that etcd saturates near 2,000 nodes. It does not.
+`walbd_progress_load DIR/node0/walbd.toml --nodes 2000 --duration 8` runs the real `NodeAgent` of each node, with its own TLS connection, lease and watches, against a scratch cluster.
+That had one etcd member on ext4, and no volumes, on ten cores of a busy Xeon VM. The delay is from the end of one publication to the end of the next, which bounds the age of what detects an old disk.
+
+| Variant | Nodes | Publications/s | etcd's cores | p99 delay, ms |
+|---|--:|--:|--:|--:|
+| **Unchanged**, four runs | 2,000 | 1,909 to 1,984 | 1.52 to 1.85 | 1,119 to 1,239 |
+| Unchanged | 5,000 | 4,379 | 3.29 | 1,383 |
+| Aligned to 100 ms of the wall clock, so that etcd commits them in groups; two runs | 2,000 | 1,983, 1,996 | 1.73, 1.78 | 1,145, 1,175 |
+| Aligned to 1 s | 2,000 | 2,031 | 2.30 | 1,403 |
+| `GOGC=400` for etcd: 1.1 GiB instead of 0.5 GiB | 2,000 | 1,973 | 0.91 | 1,074 |
+
+Alignment gained nothing, and was dropped. etcd's time goes to each request and to its garbage collector, and only 8% to system calls.
+Merging the transactions of several nodes needs a relay. Controllers have no listener for nodes, and a relay that fails would delay publication until its nodes fall back, which weakens the detection of old disks. It was not built.
+Three members and separate machines were not measured.
+
+### Record format
 
 A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
 [scale.md](measurements/fleet.md) has the current figures.
