@@ -67,6 +67,16 @@ creation took 63 s, and etcd used about 1 ms of CPU time for each of its 120,000
 | A survey gives a node without a lease 0.4 s after the last reply, instead of 2 s. | A paused node delays `status` by 2 s only until its lease ends. |
 | `status --json` formats its volumes on several threads. | 0.87 to 0.97 s instead of 0.87 to 1.09 s, four alternating runs each, with 600 nodes and 40,000 detached volumes on 10 cores. With one node paused, `status` took 1.05 to 1.23 s there. |
 
+A later profile of `status`, with 200 nodes and 40,000 detached volumes, put 120 ms of 900 into sorting the records by value, and 160 ms into decoding the stores' replies, where each of a replica's
+17 extensions cost a binary search. A listing now sorts pointers, and the decoder finds extensions in one pass and reserves its vectors. Five alternating runs on ten cores of a busy VM, with only the command changed:
+
+| | Seconds |
+|---|---|
+| Before | 0.89, 0.84, 0.80, 0.87, 0.97 |
+| With both changes, which were not timed apart | 0.68, 0.68, 0.67, 0.76, 0.77 |
+
+In that profile the listing took another 200 ms, the wait for the stores 175 ms, `ConfirmFollowers` and the assessment 150 ms, and freeing the result 40 ms.
+
 ## Toward 2,000 nodes and 200,000 volumes
 
 | Cost | Change | Effect |

@@ -45,6 +45,18 @@ A closed loop with cold pages reaches 67% of the rate on small volumes: 13.4 aga
 difference. It is page faults for the checksum pages, their CRCs and decoding, the test device's own sealing, and cache misses in the extent maps and groups. A bitmap of mapped
 extents did not remove the miss in `CountUnmappedExtents`. Huge pages for the checksums were not tried: one fault would then clear 2 MiB on the request path.
 
+## Memory over a long run
+
+Memory grows by one checksum page for each extent that is read, so it depends on the number of reads and not on time. At the target rate a node serves 38 million reads in 30 minutes.
+
+| Run of `full-node-p99` | Result |
+|---|---|
+| 30 minutes at 25,000 writes/s and 21,000 reads/s, at nice 19 beside a load average of 80 | **Failed after 13 minutes**, at 15.5 GiB: the client timed out. The node had used 206 CPU-seconds, and logged 16 times that a thread had handled no request for 2 s. Starvation is the likely cause, and was not proved |
+| 150 s at 50,000 writes/s and 200,000 reads/s, which is 30 million reads, on six cores at top priority | Anonymous memory after 30, 60, 90, 120 and 140 s: 13.0, 17.3, 19.1, 20.0 and 20.3 GiB. It ended at **20.5 GiB, 77% of the budget** of 26.7 GiB, and every read was right |
+
+The second run levels off near the 20 GiB of all pages. It has only 7.5 million of the 270 million writes of 30 minutes, so it would not show a slow leak on the write path.
+Its longest stall was 58 ms, but the load was at the closed loop's rate, so its p99.5 of 22 s from the intended send time says nothing. No run has lasted 30 minutes.
+
 ## First writes in a file
 
 | Medium | Node, blocks flushed/s | fio with the same mix into holes |
@@ -53,7 +65,14 @@ extents did not remove the miss in `CountUnmappedExtents`. Huge pages for the ch
 | tmpfs, before the shards had separate groups | 130,000, 139,000, 138,000 | 151,000 to 171,000 |
 | tmpfs, after | 90,000, 91,000, 119,000 | 160,000 to 182,000 |
 
-On tmpfs half of the node's time is page faults in its shared mapping. A shard uses `pwrite` once it has mapped 1,024 windows, and separate groups probably only delay that.
+On tmpfs half of the node's time is page faults in its shared mapping. Five alternating runs of `thin-node` for 4 s, on ten cores of the busy VM, confirm that cause. `ulimit -v` turns the mapping off.
+
+| Writes | Blocks flushed/s, in thousands | Over fio's rate |
+|---|---|---|
+| **Through the mapping** | 167, 105, 161, 98, 116 | 1.14, 0.70, 1.12, 0.63, 0.83 |
+| With `pwrite` | 153, 146, 151, 145, 152 | 1.05, 0.93, 1.11, 1.03, 1.09 |
+
+The mapping stays, because [it makes overwrites faster](node-write-path.md). Using `pwrite` only for holes needs the store to tell the device which blocks are holes, for a gain on tmpfs alone.
 
 Scattered writes still take a whole extent from the eighth on ([sparse files](sparse-files.md)). With fio on ext4, 19 writes for each 4 MiB ran at 15,000 to 37,000 a second into
 holes and 19,000 to 49,000 into preallocated space, in four runs each, so speed is a weak reason. The strong one is that staying within twice the bytes means preallocating at the 508th write.
