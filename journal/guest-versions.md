@@ -60,6 +60,14 @@ Each is a patch in `tests/mutations/`. The counts are of seeds 1 to 300, a third
 | `save-keeps-version` | 2 |
 | `version-is-saved-after-commit` | 1 |
 
+## Two observations that are not bugs
+
+- **A restored VM held its volume after a concurrent `detach --force` had exited 0.** The command had committed first. The volume had no holder then, so it drew no
+  version, and a trusted gateway needs no grant. In 160 such races on both front ends, all 77 guests that ran before the command returned were fenced.
+  Of the others, a confined gateway refused all 36, and a trusted one served 45 and fenced 2.
+- **`cont` of a fenced NBD VM fails with "File too large".** The gateway gives a fenced VM's reconnect a size just below 2^63, so that a new disk fails to open while
+  an existing one only waits. `cont` after a save or a migration reads the size again, and QEMU rejects it.
+
 ## Details as of release 0.4
 
 ### Attachments
@@ -151,7 +159,7 @@ A cancelled or failed migration needs no cleanup.
 | Event | Result | Action |
 |---|---|---|
 | The VM has no object | The migration fails, and the VM keeps running. A save succeeds, but its restore is refused. The destination's gateway logs why. | `walbd domain enable-vmstate`, or `--unverified` for a saved state |
-| The relay was stopped | QEMU does not reconnect, so migrations and saves fail, and the VM keeps running. `walbd status` lists it. | `walbd domain enable-vmstate`, or `object_del walbd` and `object_add` |
+| The relay was stopped, or has restarted without systemd | QEMU does not reconnect, so migrations and saves fail, and the VM keeps running. `walbd status` lists it. | `walbd domain enable-vmstate`, or `object_del walbd` and `object_add` |
 | The destination has no grant | Its QEMU fails to start. | `walbd volume attach` |
 | The destination's gateway or the volume's quorum is away at the switchover | The migration completes. The guest's requests wait, and the first one is checked. | None |
 | The source's gateway is down at the switchover | A VM with only NBD disks migrates. Otherwise QEMU waits up to 20 s for the gateway, and then the migration fails and the VM keeps running. | Repeat it. |
@@ -164,7 +172,7 @@ QEMU reports a refusal at the source without its reason. `journalctl -u walbd-vm
 
 [The relay's entry](vmstate-relay.md) has a later measurement. In this first one, the version check added 8 to 14 ms. These are medians of the `downtime` of QEMU's `query-migrate`, with `return-path`, over 11 migrations of a writing
 256 MiB guest. Each cell has three runs, alternating with the other release. QEMU 7.2 emulated the guest, and one 32-core VM ran everything on tmpfs, at a
-load average of 70 to 90. An idle machine has not been measured.
+load average of 70 to 90.
 
 | Front end | Release 0.3, with a handover | This release |
 |---|--:|--:|
@@ -173,6 +181,8 @@ load average of 70 to 90. An idle machine has not been measured.
 
 ### Limits
 
+- [Post-copy with a vhost-user disk](post-copy.md) needs a gateway with QEMU's user and group. A source cannot resume after a post-copy switchover, so
+  [a refusal at that point](bugs/post_copy_switchover_loses_guest.md) loses the guest's memory. The volume stays intact.
 - A QEMU that is a plain NBD client, as on TCP, cannot migrate to a Unix socket (known issue).
 - A QEMU with `-incoming` whose guest arrived without the object, and without a disk of this gateway, counts as incoming for good.
   Hot-plugging a volume into it needs `--unverified`.

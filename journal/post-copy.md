@@ -39,4 +39,5 @@ The gateway can read that directory only if it has QEMU's user and group, and QE
 ## Not tried
 
 Huge pages, KVM, `postcopy-preempt`, and post-copy under libvirt with a vhost-user disk: an unprivileged QEMU 7.2 needs the host-wide `vm.unprivileged_userfaultfd`.
-[Some outages at the switchover](bugs/post_copy_switchover_loses_guest.md) still lose the guest's memory.
+[Some outages at the switchover](bugs/post_copy_switchover_loses_guest.md) still lose the guest's memory, and
+[a crash of the gateway](bugs/gateway_crash_pauses_post_copy.md) can pause the migration.

@@ -17,4 +17,18 @@ The first libvirt test of post-copy used `--postcopy-after-precopy` with a downt
 It now limits the bandwidth, switches by a timeout, and checks libvirt's count of post-copy requests. That QEMU runs as root, because
 `vm.unprivileged_userfaultfd` is 0 by default.
 
+## Downtime
+
+`tests/cluster/measure_downtime.py` alternates 15 migrations with the relay and 15 without the object, under an unverified handover. The figures are QEMU's `downtime` with
+`return-path`, for an idle 256 MiB guest under emulation, as the median and the range. Everything ran on tmpfs, on 10 reserved cores of a 32-core VM whose other cores were overloaded.
+
+| QEMU | Front end | With the relay, ms | Without, ms | Added, ms | The destination's first write, with the relay, ms |
+|---|---|--:|--:|--:|--:|
+| 7.2 | vhost-user | 26 (16 to 70) | 18 (8 to 38) | 8 | 2.0 |
+| 7.2 | NBD | 21 (15 to 53) | 12 (4 to 53) | 9 | 2.3 |
+| 10 | vhost-user | 31 (18 to 87) | 14 (6 to 27) | 17 | 2.1 |
+| 10 | NBD | 22 (15 to 60) | 14 (10 to 49) | 8 | 3.8 |
+
+The medians meet the target of 20 ms. Single migrations do not, and the ranges without the relay show that the machine was not quiet.
+
 Not tried: KVM, enforcing AppArmor, SELinux, and libvirt with QEMU 10.

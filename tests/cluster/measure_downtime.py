@@ -5,19 +5,21 @@
 
 import statistics
 import time
+from typing import Callable, Sequence
 
 import pytest
 
-from harness.attachments import split_vmstate_object
+from harness.attachments import VmHosts, split_vmstate_object
 from harness.cluster import MIB
-from harness.scripted_vm import get_vm_arguments
+from harness.scripted_vm import ScriptedVm, get_vm_arguments
+from harness.volume import Volume
 
 MIGRATION_COUNT = 15
 
 
-def measure_migration(hosts, volume_name, has_relay):
+def measure_migration(hosts: VmHosts, volume_name: str, has_relay: bool) -> tuple[float, float]:
     """Returns QEMU's downtime and the time of the destination's first write, in milliseconds."""
-    def start_vm(gateway, *extra_arguments):
+    def start_vm(gateway: str, *extra_arguments: str) -> ScriptedVm:
         arguments = get_vm_arguments(hosts.cluster, volume_name, hosts.front_end, gateway)
         if not has_relay:
             arguments = split_vmstate_object(arguments)[0]
@@ -45,13 +47,14 @@ def measure_migration(hosts, volume_name, has_relay):
     return downtime_ms, write_ms
 
 
-def format_samples(samples):
+def format_samples(samples: Sequence[float]) -> str:
     return f"median {statistics.median(samples):.1f} ms ({min(samples):.1f} to {max(samples):.1f})"
 
 
 @pytest.mark.cluster_options(gateways=2)
-def test_print_downtime(hosts, create_volume, qemu_version):
-    results = {True: [], False: []}
+def test_print_downtime(hosts: VmHosts, create_volume: Callable[..., Volume],
+                        qemu_version: int) -> None:
+    results: dict[bool, list[tuple[float, float]]] = {True: [], False: []}
     for index in range(2 * MIGRATION_COUNT):
         has_relay = index % 2 == 0
         volume = create_volume(name=f"disk{index}", size=MIB)

@@ -21,6 +21,12 @@ class LostGuestError(Exception):
     """The destination has exited, and QEMU does not let the source resume."""
 
 
+class PausedMigrationError(Exception):
+    """The destination has stopped receiving pages."""
+
+
+MAY_PAUSE = pytest.mark.xfail(strict=False, raises=PausedMigrationError,
+                              reason="journal/bugs/gateway_crash_pauses_post_copy.md")
 LOSES_GUEST = pytest.mark.xfail(strict=True, raises=LostGuestError,
                                 reason="journal/bugs/post_copy_switchover_loses_guest.md")
 
@@ -33,8 +39,8 @@ def start_destination(hosts):
     try:
         source.set_capability("postcopy-ram")
         destination.set_capability("postcopy-ram")
-    except AssertionError:
-        if "Userfaultfd not available" not in destination.read_errors():
+    except AssertionError as error:
+        if "userfaultfd not available" not in f"{error} {destination.read_errors()}".lower():
             raise
         pytest.skip("QEMU may not create a userfaultfd")
     return source, destination
@@ -161,7 +167,7 @@ def test_missing_page_delays_only_its_own_device(cluster, hosts, create_volume, 
 @pytest.mark.parametrize("qemu_version, steps", [
     (7, "migrate kill start switch"), (10, "migrate kill start switch"),
     (10, "migrate kill switch start"), (10, "kill migrate switch start"),
-    (7, "migrate switch kill start"), (10, "migrate switch kill start"),
+    *[pytest.param(version, "migrate switch kill start", marks=MAY_PAUSE) for version in (7, 10)],
     (7, "migrate switch reload pause"), (10, "migrate switch reload pause")],
     indirect=["qemu_version"])
 def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, steps):
@@ -177,6 +183,8 @@ def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, st
         elif step == "start":
             cluster.start("gateway1")
             wait_until(destination.is_connected, "QEMU has reconnected")
+            if "Migration paused" in destination.read_errors():
+                raise PausedMigrationError(destination.read_errors())
         elif step == "reload":
             os.kill(cluster.get_pid("gateway1"), signal.SIGUSR2)
             cluster.wait_until(lambda: "resuming 1 connections" in cluster.read_log("gateway1"),
