@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.attachments import on_vhost_user
+from harness.attachments import on_qemu_10, on_vhost_user
 from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.processes import run_command, wait_until
 from harness.scripted_vm import get_vm_arguments
@@ -31,11 +31,14 @@ LOSES_GUEST = pytest.mark.xfail(strict=True, raises=LostGuestError,
                                 reason="journal/bugs/post_copy_switchover_loses_guest.md")
 
 
-def start_destination(hosts):
-    """Returns a source that has filled its memory, and a destination that permits post-copy."""
+def start_vms(hosts):
+    """Returns a source that has filled its memory, and a destination."""
     source = hosts.start_owner()
     source.fill_memory()
-    destination = hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
+    return source, hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
+
+
+def enable_post_copy(source, destination):
     try:
         source.set_capability("postcopy-ram")
         destination.set_capability("postcopy-ram")
@@ -43,7 +46,6 @@ def start_destination(hosts):
         if "userfaultfd not available" not in f"{error} {destination.read_errors()}".lower():
             raise
         pytest.skip("QEMU may not create a userfaultfd")
-    return source, destination
 
 
 def start_migration(hosts, source, destination):
@@ -56,7 +58,8 @@ def start_migration(hosts, source, destination):
 
 
 def start_pre_copy_phase(hosts):
-    source, destination = start_destination(hosts)
+    source, destination = start_vms(hosts)
+    enable_post_copy(source, destination)
     start_migration(hosts, source, destination)
     return source, destination
 
@@ -171,7 +174,8 @@ def test_missing_page_delays_only_its_own_device(cluster, hosts, create_volume, 
     (7, "migrate switch reload pause"), (10, "migrate switch reload pause")],
     indirect=["qemu_version"])
 def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, steps):
-    source, destination = start_destination(hosts)
+    source, destination = start_vms(hosts)
+    enable_post_copy(source, destination)
     for step in steps.split():
         if step == "migrate":
             start_migration(hosts, source, destination)
@@ -202,3 +206,42 @@ def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, st
     punch_hole(destination, READ_BUFFER)
     destination.wait_for(destination.submit_read_into(1, READ_BUFFER))
     assert destination.read_character(READ_BUFFER) == "b"
+
+
+def restart_gateway_without_ptrace(cluster):
+    """gateway1 lacks a capability that QEMU has, so /proc hides QEMU's file descriptors from it."""
+    cluster.stop("gateway1")
+    cluster.process_prefixes["gateway1"] = ["setpriv", "--bounding-set=-sys_ptrace"]
+    cluster.start("gateway1")
+
+
+@on_vhost_user
+@pytest.mark.root
+def test_qemu_that_proc_hides_refuses_post_copy(cluster, hosts, qemu_version):
+    restart_gateway_without_ptrace(cluster)
+    source, destination = start_vms(hosts)
+    with pytest.raises(AssertionError, match="Postcopy is not supported"):
+        destination.set_capability("postcopy-ram")
+    assert "cannot be the destination of a post-copy migration" in cluster.read_log("gateway1")
+    source.write(0, "b")
+
+
+@on_vhost_user
+@on_qemu_10
+@pytest.mark.root
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/hidden_post_copy_uses_missing_page.md")
+def test_gateway_that_has_missed_a_hidden_post_copy_uses_no_missing_page(
+        cluster, hosts, qemu_version):
+    restart_gateway_without_ptrace(cluster)
+    source, destination = start_vms(hosts)
+    cluster.kill("gateway1")
+    wait_until(lambda: not destination.is_connected(), "QEMU has disconnected")
+    enable_post_copy(source, destination)
+    start_migration(hosts, source, destination)
+    start_post_copy_phase(source, destination)
+    cluster.start("gateway1")
+    request = destination.submit_write_from(0, WRITE_BUFFER)
+    destination.wait_for(request)
+    if hosts.read_block(0, "--live", "--gateway", "gateway1") != "U":
+        pytest.fail("the write has stored a missing page")
