@@ -50,6 +50,9 @@ A run from a new clone with an empty ccache then took 1,221 s on an idle machine
 | `sim_replay` took 49 of the 58 s of the CTest part of `sanitize-real`. | It counts as a simulated test. | 40 s |
 
 The gains are computed from that log, and do not add up: the first moves processor time to the background. No black-box stage has more than one additional worker.
+Only the second was measured: at a load average of 55 to 97, `known-issues` took 218 s and `shards` 116 s beside it, against 207 and 93 s in turn.
+
+`quick` leaves out the tests of `tests/test_costs.cmake`. It took 415 s with `WALBD_CORES=10` on that machine, without a build: 213 s for CTest and 94 s for the black-box sample.
 
 Rejected without a run:
 

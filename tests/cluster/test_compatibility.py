@@ -7,15 +7,18 @@ import pytest
 from harness.access import get_grants
 from harness.cluster import BLOCK_SIZE, NODES
 from harness.etcd import put_key, read_persistent_keys, run_etcdctl
-from harness.fixtures import (FIXTURE_VOLUMES, check_blocks, check_fixture_volumes,
-                              load_fixture_cluster, make_block, update_dev_file)
+from harness.fixtures import (FIXTURE_VOLUMES, VERSION_4_WRITES, check_blocks,
+                              check_fixture_volumes, load_fixture_cluster, make_block,
+                              update_dev_file)
+from harness.snapshots import get_uri, list_snapshots
 from harness.upgrade import Upgrade
 from harness.volume import connect
 
 # The process id of the VM that has the volume "attached", and the revoked certificate's id.
 RECORDED_IDS = {"v2": (32406, "3d81b8947ff94a79"), "v3": (6728, "4d0370e78e5375f8"),
                 "v3-crashed": (25464, "56a894df7c487c18"),
-                "v3-stopped": (25675, "f584fee844c4aa4b")}
+                "v3-stopped": (25675, "f584fee844c4aa4b"),
+                "v4": (16538, "2e82ce1116da6879")}
 
 
 def list_replica_ids(keys):
@@ -37,6 +40,31 @@ def check_records_of_version_2(cluster, process_id, certificate_id):
     run_etcdctl(cluster, "", "del", key, check=True)
     cluster.start(*NODES)
     cluster.wait_until(lambda: key in read_persistent_keys(cluster), "the revocation is restored")
+
+
+def check_records_of_version_4(cluster):
+    histories = {"base": ["first", "deleted", "second", "missed", "base"],
+                 "clone": ["first", "deleted", "second", "cloned", "clone"]}
+    for name, snapshots in (("base", ["first", "second", "missed"]), ("clone", ["cloned"])):
+        assert [snapshot["name"] for snapshot in list_snapshots(cluster, name)] == snapshots
+        for state in (*snapshots, name):
+            steps = histories[name][:histories[name].index(state) + 1]
+            options = ["--snapshot", state] if state in snapshots else []
+            with connect(get_uri(cluster, name, *options)) as handle:
+                check_blocks(handle.pread(handle.get_size(), 0), 2048,
+                             [write for step in steps for write in VERSION_4_WRITES[step]])
+        cluster.run("volume", "verify", name)
+
+    def get_info(name):
+        return json.loads(cluster.run("volume", "info", name, "--json").stdout)
+
+    assert get_info("base")["labels"] == {"owner": "fixture"}
+    assert get_info("clone")["settings"]["parent"]["volume"] == "base"
+    attachments = json.loads(cluster.run("attachment", "list", "--json").stdout)
+    assert [(entry["volume"], entry["name"]) for entry in attachments] == [("reserved", "client")]
+    for node in NODES:
+        assert "in 2 shards" in cluster.read_log(node)
+        assert cluster.get_statistic(node, "checksum_error_count") == 0
 
 
 @pytest.mark.parametrize("version", ["v1", *RECORDED_IDS])
@@ -71,6 +99,8 @@ def test_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, ver
     cluster.start(*NODES)
     with connect_volume("data") as handle:
         check_blocks(handle.pread(handle.get_size(), 0), block_count, writes)
+    if version == "v4":
+        check_records_of_version_4(cluster)
     if version != "v1":
         check_records_of_version_2(cluster, *RECORDED_IDS[version])
 

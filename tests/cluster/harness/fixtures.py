@@ -26,6 +26,18 @@ FIXTURE_VOLUMES: dict[str, tuple[int, list[Write]]] = {
                     (50, 3, 3), (60, 2, 0), (2047, 1, 4)]),
 }
 
+# The writes before each snapshot of the fixture v4, and the last ones of its volumes "base" and
+# "clone", which have 2,048 blocks. The snapshot "deleted" no longer exists.
+VERSION_4_WRITES: dict[str, list[Write]] = {
+    "first": [(0, 1200, 10)],
+    "deleted": [(10, 20, 11), (1190, 20, 12)],
+    "second": [(20, 20, 13), (500, 30, 0)],
+    "missed": [(15, 10, 14), (2000, 4, 15)],  # node2 lacks this snapshot.
+    "base": [(0, 2, 16), (700, 3, 0)],
+    "cloned": [(5, 10, 17), (600, 8, 0), (1500, 4, 18)],  # The clone's parent is "second".
+    "clone": [(12, 6, 19), (800, 2, 0)],
+}
+
 
 def make_block(block: int, version: int) -> bytes:
     """Version 0 is a block of zeros."""
