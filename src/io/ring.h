@@ -29,6 +29,10 @@ class Ring {
   // Readable while there are completions.
   int GetDescriptor() const { return ring_.ring_fd; }
 
+  // Whether the kernel's workers should submit the operations for which no client waits.
+  bool IsOffloading() const { return is_offloading_; }
+  void SetOffloading(bool is_offloading) { is_offloading_ = is_offloading; }
+
   // Queues `submission`, whose completion goes to `request`.
   void Enqueue(const io_uring_sqe& submission, Request& request);
   void Submit();
@@ -42,6 +46,7 @@ class Ring {
   explicit Ring(const io_uring& ring) : ring_(ring) {}
 
   io_uring ring_;
+  bool is_offloading_ = false;
 };
 
 }  // namespace walbd

@@ -59,6 +59,7 @@ void RingDevice::Submit(Request& request) {
     case Type::kDurableWrite:
       io_uring_prep_writev2(&submission, GetDescriptor(), vectors, vector_count, offset,
                             operation.type == Type::kDurableWrite ? RWF_DSYNC : 0);
+      if (operation.type == Type::kWrite && ring_.IsOffloading()) submission.flags |= IOSQE_ASYNC;
       break;
     case Type::kSync:
       io_uring_prep_fsync(&submission, GetDescriptor(), IORING_FSYNC_DATASYNC);

@@ -18,6 +18,9 @@
 namespace walbd {
 namespace {
 
+// A larger queue is sent by the loop, so that a handler sees it drain in the same iteration.
+constexpr size_t kMaxSendJobSize = 16 * kKiB;
+
 // POLLHUP and POLLERR count in addition to `events`.
 bool HasPendingEvent(const FileDescriptor& socket, int16_t events) {
   pollfd request{.fd = socket.Get(), .events = events};
@@ -30,14 +33,15 @@ bool HasPendingEvent(const FileDescriptor& socket, int16_t events) {
 
 }  // namespace
 
-void SocketContext::FlushStreams() {
+void SocketContext::FlushStreams(SendWorker* worker) {
   const size_t count = streams_to_flush.size();
   for (size_t index = 0; index < count; ++index) {
     SocketStream* stream = streams_to_flush[index];
     if (stream == nullptr) continue;
     stream->flush_index_.reset();
-    stream->Flush();
+    stream->Flush(worker);
   }
+  if (worker != nullptr) worker->Submit();
   streams_to_flush.erase(streams_to_flush.begin(), streams_to_flush.begin() + count);
   for (SocketStream* stream : streams_to_flush) {
     if (stream != nullptr) *stream->flush_index_ -= count;
@@ -54,6 +58,7 @@ SocketStream::SocketStream(SocketContext& context)
 SocketStream::~SocketStream() {
   if (context_.receiving_stream == this) context_.receiving_stream = nullptr;
   if (flush_index_) context_.streams_to_flush[*flush_index_] = nullptr;
+  FinishSendJob();
   if (tls_session_) tls_session_->SendClosingAlert(socket_);
 }
 
@@ -107,6 +112,7 @@ Result<DetachedStream> SocketStream::Detach() {
   WALBD_CHECK(context_.receiving_stream != this);
   if (error_) return std::unexpected(*error_);
   if (!socket_.IsValid()) return MakeError(ErrorCode::kUnavailable, "the stream is not connected");
+  FinishSendJob();
   registration_.Remove();
   const Buffer unconsumed = receive_buffer_.GetBytes();
   return DetachedStream{.socket = std::move(socket_),
@@ -219,12 +225,35 @@ void SocketStream::ScheduleFlush() {
   context_.streams_to_flush.push_back(this);
 }
 
-void SocketStream::Flush() {
+void SocketStream::FinishSendJob() {
+  if (!send_job_) return;
+  const size_t sent_size = std::exchange(send_job_, nullptr)->Finish();
+  send_queue_.Consume(tls_session_->RecordSentBytes(sent_size));
+}
+
+void SocketStream::Flush(SendWorker* worker) {
+  if (send_job_) {
+    // Later bytes never wait for the worker, and neither does a loop that has time to send.
+    if (worker != nullptr && !send_job_->IsDone() &&
+        send_queue_.GetSize() == send_job_plaintext_size_) {
+      return ScheduleFlush();
+    }
+    FinishSendJob();
+    if (send_queue_.GetSize() == 0 && handler_ != nullptr) return handler_->OnSendQueueEmpty();
+  }
   if (!CanSend()) send_queue_.Consume(send_queue_.GetSize());
   if (!socket_.IsValid() || send_queue_.GetSize() == 0) return;
 
   std::array<iovec, IOV_MAX> vector_storage;
   const std::span<iovec> vectors = send_queue_.FillVectors(vector_storage);
+  if (worker != nullptr && tls_session_ && !tls_session_->HasUnsentRecords() &&
+      send_queue_.GetSize() <= kMaxSendJobSize) {
+    send_job_ = std::make_shared<SendJob>(socket_.Get(), tls_session_->Seal(vectors));
+    send_job_plaintext_size_ = send_queue_.GetSize();
+    worker->Enqueue(send_job_);
+    UpdateEvents();
+    return ScheduleFlush();
+  }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t sent_size = tls_session_
                                 ? tls_session_->Send(socket_, vectors)
@@ -295,6 +324,7 @@ void SocketStream::NotifyHandler() {
 }
 
 void SocketStream::Close(Error error) {
+  FinishSendJob();
   if (!error_) error_ = std::move(error);
   registration_.Remove();
   if (tls_session_) std::exchange(tls_session_, nullptr)->SendClosingAlert(socket_);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "io/poller.h"
 #include "io/receive_buffer.h"
 #include "io/send_queue.h"
+#include "io/send_worker.h"
 #include "io/stream.h"
 #include "io/tls/authentication.h"
 #include "io/uring_loop.h"
@@ -26,8 +28,8 @@ struct SocketContext {
       : loop(event_loop), poller(event_poller) {}
 
   // Gives each stream with queued bytes one sendmsg. Streams that the callbacks write to wait for
-  // the next call.
-  void FlushStreams();
+  // the next call. With a `worker`, that makes the small encrypted sends.
+  void FlushStreams(SendWorker* worker);
 
   EventLoop& loop;
   Poller& poller;
@@ -85,7 +87,9 @@ class SocketStream final : public Stream {
   void OnEvents(uint32_t events);
   void UpdateEvents();
   void ScheduleFlush();
-  void Flush();
+  void Flush(SendWorker* worker);
+  // Precedes any other send on the socket, and its closing. A later Flush repeats a failed send.
+  void FinishSendJob();
   void Receive();
   void ReadSocket();
   // Brings the handler and the poller up to date with the state. It may destroy the stream.
@@ -105,6 +109,9 @@ class SocketStream final : public Stream {
   bool has_reported_error_ = false;
 
   SendQueue send_queue_;
+  // It sends the front of `send_queue_`. The stream stays scheduled for a flush meanwhile.
+  std::shared_ptr<SendJob> send_job_;
+  size_t send_job_plaintext_size_ = 0;
   std::optional<size_t> flush_index_;
   bool is_waiting_for_space_ = false;
   bool is_hang_up_probe_sent_ = false;

@@ -9,6 +9,7 @@
 #include "io/loop_group.h"
 #include "io/poller.h"
 #include "io/ring.h"
+#include "io/send_worker.h"
 #include "io/socket_listener.h"
 #include "io/socket_stream.h"
 #include "io/system_error.h"
@@ -19,6 +20,8 @@ namespace {
 // Bounds an iteration of a saturated loop. Its payloads then stay in the cache, and the flusher,
 // which needs several iterations for a round, keeps up (journal/tail-latency.md).
 constexpr size_t kMaxEventsPerIteration = 16;
+// About a dozen requests are waiting then, and their replies share one wakeup of a worker.
+constexpr Duration kMinOffloadingDelay = 200us;
 
 struct ReadableWatch final : Watch {
   ReadableWatch(Poller& poller, std::move_only_function<void()> on_readable)
@@ -116,6 +119,7 @@ Duration UringLoop::HandleEvents() {
     arrival_time_ = is_saturated ? collection_time_ : *iteration_time_;
     collection_time_ = *iteration_time_;
   }
+  if (ring_) ring_->SetOffloading(ShouldOffload());
   poller_->DispatchEvents(kMaxEventsPerIteration);
   has_pending_events_ = poller_->HasPendingEvents();
   if (has_posted_functions_) RunPostedFunctions();
@@ -133,7 +137,21 @@ Duration UringLoop::HandleEvents() {
 
 void UringLoop::SubmitOutput() {
   if (ring_) ring_->Submit();
-  socket_context_->FlushStreams();
+  socket_context_->FlushStreams(ShouldOffload() ? send_worker_.get() : nullptr);
+}
+
+bool UringLoop::ShouldOffload() const {
+  return send_worker_ && GetQueueingDelay() >= kMinOffloadingDelay;
+}
+
+// The streams execute the jobs that a stopped worker has left.
+Status UringLoop::SetOffloading(bool is_enabled) {
+  if (!is_enabled) send_worker_.reset();
+  if (!is_enabled || send_worker_) return {};
+  Result<std::unique_ptr<SendWorker>> worker = SendWorker::Start();
+  if (!worker) return std::unexpected(std::move(worker.error()));
+  send_worker_ = std::move(*worker);
+  return {};
 }
 
 std::map<std::string, uint64_t> UringLoop::GetEventCounts() const {

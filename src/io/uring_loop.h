@@ -26,6 +26,7 @@ namespace walbd {
 class LoopGroup;
 class Poller;
 class Ring;
+class SendWorker;
 struct SocketContext;
 
 // A connected socket that belongs to no loop. It may move between threads.
@@ -101,6 +102,11 @@ class UringLoop final : public EventLoop {
   // Continues a detached stream on this loop. Receiving starts with SetHandler.
   std::unique_ptr<Stream> AdoptStream(DetachedStream detached);
 
+  // While this is enabled and the loop is saturated, other threads make the system calls of its
+  // small encrypted sends and of its unsynced disk writes. It costs CPU time, so it is only for a
+  // loop whose load cannot be divided (journal/unsplit-store.md).
+  Status SetOffloading(bool is_enabled);
+
   // For devices. The first call creates the ring, so a loop without devices locks no memory.
   Result<Ring*> GetRing();
 
@@ -125,9 +131,11 @@ class UringLoop final : public EventLoop {
   void RunIteration();
   void RunPostedFunctions();
   void SubmitOutput();
+  bool ShouldOffload() const;
 
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<SocketContext> socket_context_;
+  std::unique_ptr<SendWorker> send_worker_;  // Null unless offloading is enabled.
   std::unique_ptr<Ring> ring_;
   std::unique_ptr<Watch> ring_watch_;
   PolledSourceSet polled_sources_;

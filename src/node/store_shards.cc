@@ -1,7 +1,10 @@
 #include "node/store_shards.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
+#include "io/uring_loop.h"
 #include "replica/replica_metadata.h"
 
 namespace walbd {
@@ -21,6 +24,14 @@ uint64_t SumShardReplicaIds(Store& shard) {
   uint64_t sum = 0;
   for (const ReplicaLog* log : shard.GetReplicas()) sum += log->GetReplicaId();
   return sum;
+}
+
+// A store with one shard can use further cores only for system calls. The simulator has none.
+void SetOffloading(EventLoop& loop, bool is_enabled) {
+  auto* const uring_loop = dynamic_cast<UringLoop*>(&loop);
+  if (uring_loop == nullptr) return;
+  if (const Status status = uring_loop->SetOffloading(is_enabled); !status)
+    spdlog::warn("the store runs on one thread: {}", status.error().message);
 }
 
 }  // namespace
@@ -50,6 +61,7 @@ Task<Status> StoreShards::Open(std::unique_ptr<Device> device, StoreOptions opti
     co_return std::unexpected(shared.error());
   }
   used_host_count_ = GetShardCount(**shared) - 1;
+  SetOffloading(loop_, used_host_count_ == 0 && thread_count_ > 1);
   Task<Status> opening = OpenShards(std::move(device), std::move(*shared));
   const Status status = co_await std::move(opening);
   if (!status) {

@@ -74,11 +74,7 @@ ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plain
       is_new_batch ? SealBatch(plaintext) : ByteSpan(unsent_records_).subspan(unsent_offset_);
   const ssize_t result =
       ::send(socket.Get(), records.data(), records.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (result == std::ssize(records)) {
-    unsent_records_ = std::vector<uint8_t>();
-    unsent_offset_ = 0;
-    return static_cast<ssize_t>(std::exchange(batch_plaintext_size_, 0));
-  }
+  if (result == std::ssize(records)) return static_cast<ssize_t>(RecordSentBytes(result));
   const int error_number = errno;
   const ssize_t sent_size = std::max<ssize_t>(result, 0);
   if (is_new_batch) {
@@ -88,6 +84,21 @@ ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plain
   }
   errno = error_number;
   return std::min<ssize_t>(result, 0);
+}
+
+ByteSpan Session::Seal(std::span<const iovec> plaintext) {
+  WALBD_CHECK(unsent_records_.empty());
+  const ByteSpan records = SealBatch(plaintext);
+  unsent_records_.assign(records.begin(), records.end());
+  return unsent_records_;
+}
+
+size_t Session::RecordSentBytes(size_t sent_size) {
+  unsent_offset_ += sent_size;
+  if (unsent_offset_ < unsent_records_.size()) return 0;
+  unsent_records_ = std::vector<uint8_t>();
+  unsent_offset_ = 0;
+  return std::exchange(batch_plaintext_size_, 0);
 }
 
 void Session::SendClosingAlert(const FileDescriptor& socket) {

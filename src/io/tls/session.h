@@ -67,6 +67,14 @@ class Session {
   // `plaintext` sends one empty record, and requires that the socket's send buffer is empty.
   ssize_t Send(const FileDescriptor& socket, std::span<const iovec> plaintext);
 
+  // Whether the socket has not accepted all records of the last batch.
+  bool HasUnsentRecords() const { return !unsent_records_.empty(); }
+  // The parts of Send before and after its system call, which the caller makes. Seal requires that
+  // there are no unsent records. Its result is valid until RecordSentBytes, and only Receive may
+  // be called in between. RecordSentBytes returns the plaintext that now counts as sent.
+  ByteSpan Seal(std::span<const iovec> plaintext);
+  size_t RecordSentBytes(size_t sent_size);
+
   // Makes one recv, and appends the data of every complete record to `plaintext`, whose consumer
   // waits for `required_size` bytes. An error ends the connection.
   Status Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext, size_t required_size);

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <list>
+#include <thread>
 
 #include "io/tls/authentication.h"
 #include "tests/unit/io/loop_fixture.h"
@@ -101,6 +103,109 @@ TEST_F(TlsStreamTest, DestroyedStreamSendsAnAlert) {
   server_.stream.reset();
   ASSERT_TRUE(RunUntil([this] { return client_.error.has_value(); }));
   EXPECT_EQ(client_.bytes.size(), 2 + tls::kRecordOverhead);
+}
+
+class OffloadedSendTest : public TlsStreamTest {
+ protected:
+  void SetUp() override {
+    TlsStreamTest::SetUp();
+    AuthenticateServer(Role::kNode, /*encrypts=*/true);
+    AuthenticateClient(Role::kGateway);
+    ExpectExchange();
+    ASSERT_TRUE(loop_->SetOffloading(true));
+  }
+
+  void Send(size_t size) {
+    const Buffer data = MakePattern(size, expected_bytes_.size());
+    expected_bytes_.insert(expected_bytes_.end(), data.span().begin(), data.span().end());
+    server_.stream->Send(data);
+  }
+
+  // Returns after the iteration that has called Send, while the stream still has its job.
+  void SendFromSaturatedLoop(size_t size) {
+    for (bool is_sent = false; !is_sent;) {
+      loop_->Post([&] {
+        is_sent = loop_->GetQueueingDelay() >= 1ms;
+        if (is_sent) Send(size);
+        std::this_thread::sleep_for(1ms);
+      });
+      loop_->CollectEvents(Duration::zero());
+      loop_->HandleEvents();
+    }
+    EXPECT_GE(server_.stream->GetQueuedBytes(), size);
+  }
+
+  void ExpectDelivery() {
+    ASSERT_TRUE(RunUntil([this] { return client_.bytes.size() >= expected_bytes_.size(); }));
+    EXPECT_TRUE(client_.bytes == expected_bytes_);
+  }
+
+  std::vector<uint8_t> expected_bytes_;
+};
+
+TEST_F(OffloadedSendTest, WorkerSendsWhileTheLoopIsBusy) {
+  DetachedStream client = loop_->DetachStream(std::move(client_.stream)).value();
+  const int empty_queue_count = server_.empty_queue_count;
+  SendFromSaturatedLoop(100);
+  pollfd request{.fd = client.socket.Get(), .events = POLLIN};
+  EXPECT_EQ(::poll(&request, 1, 60'000), 1);
+  client_.Attach(loop_->AdoptStream(std::move(client)));
+  ExpectDelivery();
+  ASSERT_TRUE(RunUntil([this] { return server_.stream->GetQueuedBytes() == 0; }));
+  EXPECT_EQ(server_.empty_queue_count, empty_queue_count + 1);
+}
+
+TEST_F(OffloadedSendTest, LaterBytesKeepTheirOrder) {
+  for (size_t index = 1; index <= 50; ++index) {
+    SendFromSaturatedLoop(index * 100);
+    if (index % 2 == 0) Send(index * 7);
+  }
+  Send(kMiB);
+  ExpectDelivery();
+}
+
+TEST_F(OffloadedSendTest, FullSocketLosesNoBytes) {
+  constexpr size_t kSize = 16 * kKiB;
+  client_.stream->SetReceivePaused(true);
+  while (server_.stream->GetQueuedBytes() <= 4 * kSize) SendFromSaturatedLoop(kSize);
+  client_.stream->SetReceivePaused(false);
+  ExpectDelivery();
+}
+
+TEST_F(OffloadedSendTest, DestroyedStreamSendsItsJobBeforeTheAlert) {
+  SendFromSaturatedLoop(100);
+  server_.stream.reset();
+  ASSERT_TRUE(RunUntil([this] { return client_.error.has_value(); }));
+  EXPECT_EQ(client_.bytes, expected_bytes_);
+}
+
+TEST_F(OffloadedSendTest, DetachedStreamRepeatsNoBytes) {
+  SendFromSaturatedLoop(100);
+  server_.Attach(loop_->AdoptStream(loop_->DetachStream(std::move(server_.stream)).value()));
+  Send(200);
+  ExpectDelivery();
+}
+
+TEST_F(OffloadedSendTest, JobOutlivesItsWorker) {
+  SendFromSaturatedLoop(100);
+  ASSERT_TRUE(loop_->SetOffloading(false));
+  Send(200);
+  ExpectDelivery();
+}
+
+TEST_F(OffloadedSendTest, FailedSendClosesTheStream) {
+  server_.stream->SetReceivePaused(true);
+  client_.stream.reset();
+  SendFromSaturatedLoop(100);  // The peer's kernel answers it with a reset.
+  while (!server_.error) {
+    loop_->Post([this] {
+      Send(100);
+      std::this_thread::sleep_for(1ms);
+    });
+    loop_->CollectEvents(Duration::zero());
+    loop_->HandleEvents();
+  }
+  EXPECT_EQ(server_.error->code, ErrorCode::kUnavailable);
 }
 
 TEST_F(TlsStreamTest, ClientRefusesAServerOfAnotherRole) {
