@@ -22,6 +22,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [Where block checksums are kept](checksums.md)
 - [The order of flushing](flush-order.md)
 - [The flusher's window](flush-window.md)
+- [The rate of an unsplit store](unsplit-store.md)
 - [Why uncommitted entries are spilled](spill.md)
 - [The throttle](throttle.md)
 - [One node with 200 full volumes](full-node.md)

@@ -52,6 +52,17 @@ Both rules on the same kind of machine, with a 1 GiB journal and three alternati
 | Its p99, ms | 3.8/5.6/3.2 | 1.8/1.9/1.2 | 2.0/2.7/1.8 |
 | tmpfs, closed loop | 321/337/296 | 342/330/332 | |
 
+Longer steps of 8 s on ext4, with a 2 GiB journal, are slower. fio allowed 77,000 writes/s, so **the closed loop misses 90% of that**. The journal absorbs part of a short step.
+
+| ext4 | Closed loop | p99 at 43,000 writes/s, ms |
+|---|--:|--:|
+| At least the share | 61/58/57 | 221/4.1/4.0 |
+| **Doubling from 1** | 52/61/59 | 2.9/2.1/2.3 |
+| The same, with rounds of an eighth of the journal and a doubling for each twelfth | 59/74/81 | |
+
+The last was not adopted. Its window is still small when the throttle starts, and the journal's rising fill may be much of its gain. In short steps, larger rounds alone gave 79/68/71 against 71/69/75, and
+one journal write for each shard 66/68/66. Two shards instead of eight gave 82/84 on 2.3 cores, so the small batches of eight journals, each with a cache flush, are the likely limit.
+
 ### The two failures
 
 Neither was caused by the window. They reproduced only on the revision on which they were first seen, and not after its rebase.
@@ -62,7 +73,8 @@ The checker now counts the writes that began before the deletion, unless the gue
 
 **The write of 10.24 ms in `P9VolumesOfTwoGatewaysShareOneInstant` was a bug of the replica.** The first attempt of the group snapshot had missed its hold of 4 ms, and the second held writes for up to 12 ms. The first guess was the simulator's
 disk stalls, but without them 22 of 400 seeds still had a write of over 5 ms. A commit that arrived in a mark without an entry woke no waiter until the journal wrote it, up to 10 ms later. So the command
-learned of its marker in time only from the deferred third copy, whose entry and mark arrive together. `Follower::OnMark` now notifies the waiters.
+learned of its marker in time only from the deferred third copy, whose entry and mark arrive together. `Follower::OnMark` now notifies the waiters. With the disk stalls, that test failed for 9 of 400 seeds before and fails for 3 now. Two
+simultaneous stalls of up to 20 ms exceed its limit in any design, but those three seeds were not traced.
 
 ## Journal writes and cache flushes
 

@@ -155,7 +155,7 @@ At that rate both use all six cores, and neither is clearly better. In the full 
 
 ## Left
 
-- A store that has not been split runs on one thread, without the relays. That is every store during a rolling upgrade, and one with a journal below 128 MiB.
+- A store that has not been split runs on one thread, which [offloads some system calls](unsplit-store.md). That is every store during a rolling upgrade, and one with a journal below 128 MiB.
 - A volume has one thread in each store, and its shard's part of the journal.
 - The bounds on a confined gateway's connections and unread replies hold for each shard, so they are up to eight times as large for a store.
 - With fewer threads than shards, the journals of the other shards stay unused.
