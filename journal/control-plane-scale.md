@@ -77,6 +77,16 @@ A later profile of `status`, with 200 nodes and 40,000 detached volumes, put 120
 
 In that profile the listing took another 200 ms, the wait for the stores 175 ms, `ConfirmFollowers` and the assessment 150 ms, and freeing the result 40 ms.
 
+With 600 nodes and 40,000 detached volumes on those ten cores, two clusters gave these medians of three and of six alternating runs, in seconds. The first showed no gain beside the machine's builds.
+
+| | Before | After |
+|---|--:|--:|
+| No fault | 1.18, 1.07 | 1.24, 0.94 |
+| A rack killed | 1.18, 0.96 | 1.10, 0.85 |
+| A node paused | 1.53, 1.27 | 1.46, 1.41 |
+
+A paused node still misses the target of 1 s. The probe for it waits at least 0.7 s, and the assessment starts only afterwards. Attached volumes were not measured again.
+
 ## Toward 2,000 nodes and 200,000 volumes
 
 | Cost | Change | Effect |

@@ -26,4 +26,4 @@ A store of release 0.3 never reports the state and so gets no request. A gateway
 - Writes that were numbered above the threshold, if they use up all of it, or while the volume had no quorum.
 - A waiting write that the discard overlaps, or so many that the guest's queue has no slot for the discard.
 
-**Tests.** `FullStoreDiscardTest`. A quarter of the simulator's seeds have overcommitted stores, which are always low on space but never full: 600 seeds each passed plain, with `--shards` and with `--snapshots`.
+**Tests.** `FullStoreDiscardTest`. A quarter of the simulator's seeds have overcommitted stores, which are always low on space but never full: 600 seeds each passed plain, and with `--shards`, `--snapshots` and `--clones`.
