@@ -14,7 +14,7 @@ from .model import BLOCK_SIZE, MIB, BenchmarkError, Context, Json, Load, Measure
 from .steady_state import prefill_volumes, verify_replicas
 
 WRITE_RATE = 90_000  # 60% of the target of hosts-p99. --rate replaces it.
-PAUSE_DURATION_FACTOR = 2  # Of --duration: 30 s by default.
+PAUSE_SECONDS = 30
 REPLAYED_JOURNAL_FRACTION = 0.25
 REPAIR_TIMEOUT_SECONDS = 300
 STATUS_INTERVAL_SECONDS = 0.25
@@ -88,7 +88,7 @@ def measure_resync(context: Context, row: Row) -> Measurement:
         control = measure_control(load)
         load.cluster.send_signal(RETURNING_NODE, signal.SIGSTOP)
         load.generator.start_step(row.load.with_write_rate(context.write_rate or WRITE_RATE).rate,
-                                  0, PAUSE_DURATION_FACTOR * context.duration_seconds)
+                                  0, PAUSE_SECONDS)
         load.generator.wait_for_step_report()
         result = compare_with_control(control, measure_during(load, resume_node))
         load.finish(result)

@@ -134,8 +134,31 @@ def test_connections_of_a_gateway_to_each_store(new_cluster, options, expected_c
 
 @pytest.mark.parametrize("name, metric", [
     ("tail-bulk-read", "bulk_mib_per_second"), ("tail-overload-writes", "rate_over_peak"),
+    ("tail-overload-reads", "rate_over_peak"),
     pytest.param("tail-slow-30", "p99_over_control", marks=pytest.mark.root),
     pytest.param("tail-cut-off", "control_stall_ms", marks=pytest.mark.root)])
 def test_tail_row_reports_its_metric_and_checks_the_data(run_row, name, metric):
     result, _ = run_row(name, "--rate", 700)
     assert result["metrics"][metric] > 0
+
+
+def test_combined_row_lowers_an_overloaded_rate_and_measures_each_control_once():
+    program = """
+from types import SimpleNamespace
+from harness import tails
+from harness.model import Load, Measurement
+rates = []
+def run_control(load, rate):
+    rates.append(rate)
+    return {"writes": {"per_second": min(rate, 3000), "latency_ms": {"p99": rate / 100}},
+            "reads": {"per_second": 0}}
+tails.run_control, tails.wait_until_healthy = run_control, lambda cluster: None
+load = tails.ControlledLoad(SimpleNamespace(
+    cluster=None, load=Load(), context=SimpleNamespace(duration_seconds=1, write_rate=4000)))
+def compare(load):
+    return Measurement({"rate": load.find_sustained_rate(load.compute_default_rate(), 0.5)})
+assert tails.compare_all({"a": compare, "b": compare}, load).metrics == {"a/rate": 1000,
+                                                                         "b/rate": 1000}
+assert rates == [4000, 2000, 1000]
+"""
+    subprocess.run([sys.executable, "-B", "-c", program], cwd=BENCH_DIRECTORY, check=True)
