@@ -70,6 +70,25 @@ Three restarts each, with eight shards a store, on ten cores of a VM whose other
 
 The rest is the exec and the start (38 to 48 ms), the lookups and three round trips of each attach, and the first write's epoch.
 
+## One thread for 200 attaches
+
+A profile of a restart showed one busy I/O thread from the first attach until after the last: a new process starts with all its loops on one thread, and the scheduler needs
+several samples of 20 ms to spread them. **A gateway that resumes connections now spreads its loops at once**, and packs them a second later as usual.
+
+The last 72 volumes also waited for the limit of 128 concurrent attaches, behind the first volumes' backlog. A limit of 256 gained nothing alone, and about 5 ms
+with the spread, which is within the noise. It was not kept.
+
+Six restarts of one cluster each, on an idle 32-core EPYC VM, with 200 volumes of 8 MiB at 10,000 requests/s. The variants ran one after another, from one executable.
+
+| | Longest stall, ms |
+|---|--:|
+| Before | 135, 103, 124, 115, 119, 139 |
+| A limit of 256 | 127, 133, 114, 122, 123, 123 |
+| **Spread loops** | 92, 105, 87, 93, 103, 93 |
+| Both | 94, 93, 83, 86, 94, 89 |
+
+The median meets the target of 100 ms, and two of six restarts do not. On ten cores beside compilers, 24 restarts before this change took 177 to 385 ms, so that machine could not compare the variants.
+
 ## Two other waits
 
 - **After a power cut of everything**, the replicas stayed reserved for 7 s for a plain client whose gateway had died with them. A gateway now

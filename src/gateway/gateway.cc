@@ -216,6 +216,7 @@ class ThreadedGateway final : public Gateway {
 
   void ResumeConnections(std::vector<SavedConnection> connections) {
     spdlog::info("gateway {}: resuming {} connections", record_.name, connections.size());
+    scheduler_->SpreadLoops();  // All their volumes attach at once.
     for (SavedConnection& saved : connections) {
       if (!saved.is_vhost_user) {
         nbd_server_->ResumeConnection(std::move(saved));

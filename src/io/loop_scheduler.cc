@@ -64,6 +64,16 @@ LoopScheduler::~LoopScheduler() {
   }
 }
 
+void LoopScheduler::SpreadLoops() {
+  const std::scoped_lock lock(mutex_);
+  used_thread_count_ = threads_.size();
+  assignment_time_ = ReadClock();
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    loops_[index].assigned_thread = index % threads_.size();
+  }
+  for (size_t index = 0; index < threads_.size(); ++index) InterruptThread(index);
+}
+
 void LoopScheduler::RunThread(size_t thread_index) {
   Thread& thread = threads_[thread_index];
   SpinPolicy spin_policy;

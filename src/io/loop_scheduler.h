@@ -44,6 +44,10 @@ class LoopScheduler {
   // Joins the threads. The caller's thread may use the loops afterwards.
   ~LoopScheduler();
 
+  // Uses every thread at once, for a burst that would end before the samples show it. The loops are
+  // packed again as after any other assignment.
+  void SpreadLoops();
+
  private:
   struct ScheduledLoop {
     // The recent share of a core that the loop has used. A sleeping thread takes no samples.

@@ -127,6 +127,19 @@ TEST_F(LoopSchedulerTest, SpreadsUnderLoadAndContractsAfterwards) {
   for (const LoadedLoop& loaded : loops_) EXPECT_FALSE(loaded.has_overlapped);
 }
 
+TEST_F(LoopSchedulerTest, SpreadsIdleLoopsOnRequestAndContractsAfterwards) {
+  const TimePoint deadline = ReadClock() + 120s;
+  ASSERT_TRUE(WaitForThreadCount(1));
+  // Each call postpones the packing.
+  for (; CountThreads() != std::min(kLoopCount, CountUsableCores());
+       std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(ReadClock(), deadline);
+    scheduler_->SpreadLoops();
+  }
+  ASSERT_TRUE(WaitForThreadCount(1));
+  for (const LoadedLoop& loaded : loops_) EXPECT_FALSE(loaded.has_overlapped);
+}
+
 TEST_F(LoopSchedulerTest, LoopsHandleEveryEventWhileTheyMove) {
   const TimePoint deadline = ReadClock() + 120s;
   uint64_t sent_count = 0;
