@@ -78,3 +78,16 @@ In the simulator, on disks of 200 MiB/s, the p99 stays within twice the control 
    of a whole repair, and a target counts the appends of resyncing replicas, for which no client waits.
 3. The constants are first guesses. None has been tuned on real processes, and the two signals have not been measured separately.
 4. The rate is not exported as a metric. On a node without clients, the first requests meet an unlimited copy.
+
+## Later figures
+
+Single runs of `bench/run --quick --rate 50000 --warmup 1 --duration 2` on an idle 32-core EPYC VM.
+
+| Row | Write p99 and the control's, ms | Duration, s |
+|---|--:|--:|
+| `repair-resync`, after a pause of 30 s, with 10 s of the host's delays in both repair rows together | **3.15, 0.87** | 11.1 |
+| `repair-replay` | **11.9, 1.55** | 1.6 |
+| `tail-delete` | **3.6, 1.56** | 0.75 |
+| `tail-discard` | 2.98, 1.65 | 1.15 |
+
+So the earlier 22.9 s until three replicas, with 131 s of the host's delays, did not recur. Two ideas were not tried: a longer pause between discards, and a rate for a replay with a floor above its volumes' write rate.

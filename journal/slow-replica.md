@@ -133,7 +133,29 @@ The last column was a wrong guess. Each phase admits one entry early, which is a
 "Keep a paced volume's next admission time across phases". [Reports of a starved replica](replay.md#capacity-that-another-volume-takes) changed nothing here.
 
 The writer cannot tell this node from a slow one, because it sees only its own volume. The missing fact is each store's total append rate: a member whose store completes
-about as much as its peers' is healthy, and deserves back-pressure beyond a fifth. That is not built.
+about as much as its peers' is healthy, and deserves back-pressure beyond a fifth.
+
+Each store now reports that rate and its peak once in 0.8 s (`replica/append_meter.h`). If a lagging member's store reaches 85% of a current peer's peak, its volume is paced to 75% of the rate that
+the member has given it, without probes (`writer/member_rate.h`). The comparison uses the peak because following a slow member lowers the peers' current rates to its own.
+
+Single simulator runs of 40 s, with links of 16 MiB/s and four writes of 1 MiB in flight for each volume unless stated. Cells hold the worst lag in the last 8 s in entries, the exits from the window, and the total MiB/s in those 8 s.
+
+| Load on eight nodes | Before | Paced to 85% of the member's rate | To 75%, only below 85% of the unpaced rate | **To 75%, below 95%** |
+|---|--:|--:|--:|--:|
+| 24 volumes, nine on each node | 1, 0, 43.4 | the same | the same | the same |
+| 11 volumes, so that one node has five and the others four | 119, 2, 40.9 | 13, 0, 41.4 | 32 and growing, 0, 40.5 | 15, 0, 40.9 |
+| The same through three gateways | 85, 7, 40.6 | 64 and growing, 0, 42.1 | 28, 0, 41.5 | 32, 0, 41.8 |
+| The same with 4 KiB at depth 32, a gateway each, and links of 8 MiB/s | 702, 0, 20.2 | 40, 0, 19.6 | 42, 0, 19.5 | 38, 0, 19.5 |
+| 24 volumes with 64 KiB writes, links from 80 to 100% | 41, 0, 37.5 | 5, 0, 36.4 | 10, 0, 36.3 | 10, 0, 34.8 |
+| The same with 1 MiB | 78, 2, 40.4, and two resyncs | 34, 0, 38.4 | 34, 0, 38.6 | **35 and growing**, 0, 37.0 |
+| 24 volumes, one link at 50%, which must be left behind | 100, 10, 43.4 | 104, 9, 43.4 | the same | the same |
+
+- A threshold of 80% of the peer's peak changed no lag, and failed `F4RateDoesNotFollowAMemberThatSlowsDownGradually`.
+- A peak that must last for two periods, instead of one, ended the lag of the row with 64 KiB in 16 s instead of 32.
+- **The gain is shown only in the simulator.** Seven local nodes share their cores, and 15 bulk volumes on them had one degraded sample in 17 without the rule, and none in 18 with it.
+- Its cost on three equal nodes was within the noise of a loaded machine, with the fourth column's constants: `sequential` ran at 1,208, 1,434 and 1,411 MiB/s without it, and at 1,388 and 1,122 with it.
+- A node that is over 15% slower than both peers still gets only the fixed fifth.
+- The peak halves in two minutes. By reading, saturating clients therefore follow a node that slows down by less than about 8% a minute, and after bulk writes the rule does not apply to small ones for some minutes.
 
 ## A replica that never catches up
 

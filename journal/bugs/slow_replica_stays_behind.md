@@ -5,8 +5,8 @@ Status: open
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 
 **Symptom.** A far slower replica stays behind under load, if no other node can take it or only the gateway's
-path is slow. The volume has two copies for as long as its write rate exceeds the replica's. Under saturating bulk writes, it also
-happens on [a healthy node that is busier than its peers](../slow-replica.md#a-healthy-node-with-more-load-than-its-peers).
+path is slow. The volume has two copies for as long as its write rate exceeds the replica's. At saturation, it can
+happen on [a node that is 15% slower than its peers](../slow-replica.md#a-healthy-node-with-more-load-than-its-peers).
 
 **Cause.** Writes do not wait for such a replica, and the controller replaces it only if another node can take
 it and few nodes are slow.

@@ -1,0 +1,87 @@
+// Saturating writers on more nodes than a volume has replicas, so that the nodes' loads differ.
+
+#include <ostream>
+#include <vector>
+
+#include "tests/sim/scenarios/measured_load.h"
+
+namespace walbd::sim {
+namespace {
+
+constexpr uint64_t kUnevenLinkBytesPerSecond = 8 * kMiB;
+constexpr size_t kUnevenNodeCount = 8;
+// One node has five of their replicas, and the others four.
+constexpr size_t kUnevenVolumeCount = 11;
+
+struct UnevenLoad {
+  const char* name;
+  uint64_t queue_depth;
+  uint64_t request_blocks;
+  uint64_t max_lagging_entry_count;
+};
+
+void PrintTo(const UnevenLoad& load, std::ostream* output) { *output << load.name; }
+
+// Each volume has a gateway of its own, and the nodes' equal links limit the rate.
+class UnevenLoadTest : public ::testing::TestWithParam<UnevenLoad> {
+ protected:
+  UnevenLoadTest() {
+    SetLinkRates(kUnevenLinkBytesPerSecond);
+    load_.Start(scenario_);
+  }
+
+  void TearDown() override {
+    load_.Stop();
+    SetLinkRates(kGiB);
+  }
+
+  void SetLinkRates(uint64_t bytes_per_second) {
+    for (const NodeHost& node : scenario_.GetNodes()) {
+      scenario_.GetNetwork().SetIngressBandwidth(node.GetName(), bytes_per_second);
+    }
+  }
+
+  // Returns the rate of the load over the rate at which every link is saturated.
+  static double ComputeLinkUtilization(const LoadReport& report) {
+    const auto request_size = static_cast<double>(GetParam().request_blocks * kBlockSize);
+    return report.requests_per_second * request_size * kReplicaCount /
+           (kUnevenNodeCount * kUnevenLinkBytesPerSecond);
+  }
+
+  MeasuredLoad load_{{.volume_count = kUnevenVolumeCount,
+                      .queue_depth = GetParam().queue_depth,
+                      .request_blocks = GetParam().request_blocks}};
+  Scenario scenario_{0,
+                     {.node_count = kUnevenNodeCount,
+                      .gateway_count = kUnevenVolumeCount,
+                      .volume_block_counts = std::vector<uint64_t>(kUnevenVolumeCount, 1024),
+                      .node = {.journal_size = 64 * kMiB, .disk = {.long_delay_probability = 0}},
+                      .controller = {.rebalances = false},
+                      .network = {.max_segment_bytes = 32 * kKiB}}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Loads, UnevenLoadTest,
+                         ::testing::Values(UnevenLoad{"Bulk", 4, 128, 24},
+                                           UnevenLoad{"Small", 32, 1, 50}));
+
+TEST_P(UnevenLoadTest, MemberOnABusierNodeStaysCurrent) {
+  scenario_.RunFor(20s);
+  const LoadReport report = load_.Measure(6s);
+  EXPECT_LE(report.max_lagging_entry_count, GetParam().max_lagging_entry_count);
+  EXPECT_GT(ComputeLinkUtilization(report), 0.85);
+  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
+}
+
+TEST_P(UnevenLoadTest, F4NodeThatSlowsDownIsNotFollowed) {
+  scenario_.RunFor(4s);
+  const double healthy_rate = load_.Measure(3s).requests_per_second;
+  const VolumeLayout layout = scenario_.GetLayout(scenario_.GetVolume());
+  scenario_.GetNetwork().SetIngressBandwidth(scenario_.GetMemberNode(layout.members[0]).GetName(),
+                                             kUnevenLinkBytesPerSecond / 10);
+  // The node serves over a third of the volumes. Pacing costs up to a fifth for one more cycle.
+  EXPECT_GT(load_.Measure(2s).requests_per_second, healthy_rate * 0.8);
+  EXPECT_GT(load_.Measure(3s).requests_per_second, healthy_rate * 0.9);
+}
+
+}  // namespace
+}  // namespace walbd::sim
