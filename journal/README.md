@@ -133,6 +133,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 
 - [A seeded simulator for the whole cluster](simulator.md)
 - [The black-box fault suite](black-box-fault-suite.md)
+- [An independent check of the promises](promise-check.md)
 - [Fuzzing past checksums and handshakes](fuzzing.md)
 - [Unit tests that failed now and then](unit-test-races.md)
 - [The test suite's time](test-suite-time.md)

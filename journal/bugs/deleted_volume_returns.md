@@ -27,8 +27,9 @@ acknowledged before the replica knows that it is committed.
 - etcd is lost while a deletion is pending and has reached no store. *Proof:* the deletion has changed only etcd, so after the loss every disk is that of a
   cluster in which the volume was never deleted, and that volume must be restored. Refusing such a deletion would leave a volume whose nodes are gone
   undeletable. It needs `--ignore-unreachable`, and the command says that it is pending.
-- A deleted volume is listed while all stores with its tombstone are down. The running processes then have the state from before the deletion.
-  If the name was reused, a client that gives no volume id then reads the deleted volume. A gateway that has served the new one could tell, but keeps no tombstones.
+- A deleted volume is listed while all stores with its tombstone are down. The running stores then have the state from before the deletion.
+  If the name was reused, a client that gives no volume id then reads the deleted volume. This is no proof: a controller that ran meanwhile, as in the
+  expected failure, or a gateway that has served the new volume could tell, but neither keeps tombstones.
   The attach advances the log, so the deleted volume is kept and reported when the stores return, and holds the name until it is deleted again. The new volume is intact.
 - A store keeps 2,000 tombstones. An older deletion that a restore undoes returns as a record without replicas.
 

@@ -21,6 +21,9 @@ not seen it either. Or an operator gives those stores up. The discarded replicas
 what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
+The proof does not cover a controller that runs through the recovery and the restore, as `controller0` does in the expected failure. It has read the later
+epoch, so that history could be detected, but only stores and gateways are witnesses. A model that wrote none of the fix found this gap.
+
 **Two detectable cases,** which the first version of the gate missed:
 
 - A guest that had a version of the volume bypassed the `CatalogGate`, so that a VM survives its gateway's restart. A VM that the recovery had fenced did too.

@@ -39,8 +39,8 @@ def pytest_addoption(parser):
     parser.addoption("--migration-count", type=int, default=8,
                      help="migrations per randomized test")
     parser.addoption("--soak-seconds", type=int,
-                     help="run each test of test_overlapping_faults.py and of "
-                          "test_vm_random_operations.py for this long")
+                     help="run the soak tests of test_overlapping_faults.py, "
+                          "test_snapshot_faults.py and test_vm_random_operations.py for this long")
     parser.addoption("--shards", action="store_true",
                      help="give the small stores of the tests one shard for each 4 MiB of journal")
     parser.addoption("--postgresql", action="store_true",
@@ -73,6 +73,11 @@ def pytest_runtest_makereport(item):
 @pytest.fixture
 def executable(request):
     return request.config.getoption("--walbd").resolve()
+
+
+@pytest.fixture
+def soak_seconds(request):
+    return request.config.getoption("--soak-seconds") or pytest.skip("needs --soak-seconds")
 
 
 @pytest.fixture

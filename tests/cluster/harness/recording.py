@@ -2,15 +2,32 @@
 
 import json
 import os
+import shutil
+import struct
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
 from .processes import run_command, start_child, stop_child, wait_until
 
 # How long a test watches a client that must not get a reply.
 BLOCKED_SECONDS = 3.0
+
+# The layout and the enumerators of Event in history/history.h.
+_EVENT_STRUCT = struct.Struct("qqQIBB?B")
+ACKNOWLEDGED, ABANDONED, FAILED = range(3)
+
+
+class Event(NamedTuple):
+    start_ns: int
+    end_ns: int
+    value: int
+    block: int
+    first_sector: int
+    sector_count: int
+    is_write: bool
+    outcome: int = ACKNOWLEDGED
 
 
 class Load:
@@ -108,7 +125,23 @@ class History:
         self.stop_loads()
         return json.loads(run_command(self._executable, "check", *self._paths).stdout)
 
-    def _make_record_command(self, uris: list[str], options: dict[str, object]) -> list[object]:
+    def read_events(self) -> Iterator[Event]:
+        """Stops the clients, whose files are incomplete until then."""
+        self.stop_loads()
+        for path in self._paths:
+            yield from map(Event._make, _EVENT_STRUCT.iter_unpack(path.read_bytes()))
+
+    def add_events(self, events: Iterable[Event]) -> None:
+        self._add_path().write_bytes(b"".join(_EVENT_STRUCT.pack(*event) for event in events))
+
+    def delete_files(self) -> None:
+        self.stop_loads()
+        shutil.rmtree(self._directory)
+
+    def _add_path(self) -> Path:
         self._paths.append(self._directory / f"{len(self._paths)}.history")
-        return [self._executable, "record", "--history", self._paths[-1], "--uri", *uris,
+        return self._paths[-1]
+
+    def _make_record_command(self, uris: list[str], options: dict[str, object]) -> list[object]:
+        return [self._executable, "record", "--history", self._add_path(), "--uri", *uris,
                 *(f"--{name.replace('_', '-')}={value}" for name, value in options.items())]
