@@ -101,6 +101,9 @@ one failed read. The flusher now repeats the read 12 times, and for as long as t
 | How do several volumes share an instant? | Writers hold writes until the command releases them | Rejected: a command that dies blocks the guests, and a timeout alone makes the result depend on a clock |
 | | Writers hold writes for 4 ms, and the command then checks that every log still ends at its marker | Chosen. A failed check repeats the attempt with three times the hold. The etcd commits precede the hold |
 
+A command that was killed between the confirmations of two volumes left a group that no repetition could finish, and `--if-not-exists` took snapshots of different instants
+for a group. A snapshot's id is now its attempt's random id, combined with the volume's. One confirmed snapshot thus identifies the others of its instant, with no new field.
+
 With two volumes under 1,000 writes/s each, five of five creations succeeded at the first attempt.
 
 ## Backup

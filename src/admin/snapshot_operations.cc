@@ -15,23 +15,11 @@ constexpr int kMaxIdempotentCreationAttempts = 4;
 
 using SnapshotRecords = std::vector<SnapshotRecord>;
 
-Task<Result<SnapshotRecords>> FindExistingSnapshots(ClusterAccess cluster, SnapshotSpec spec) {
-  Catalog catalog(cluster.metadata);
-  SnapshotRecords snapshots;
-  for (const std::string& volume_name : spec.volume_names) {
-    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name);
-    if (!record) co_return std::unexpected(record.error());
-    const Result<SnapshotRecord> snapshot = FindSnapshot(record->layout, spec.name);
-    if (!snapshot) co_return std::unexpected(snapshot.error());
-    snapshots.push_back(*snapshot);
-  }
-  co_return snapshots;
-}
-
 Task<Result<SnapshotRecords>> CreateSnapshotsIfAbsent(ClusterAccess cluster, SnapshotSpec spec) {
   for (int attempt = 1;; ++attempt) {
-    Result<SnapshotRecords> snapshots = co_await FindExistingSnapshots(cluster, spec);
-    if (!snapshots) snapshots = co_await CreateSnapshots(cluster, spec);
+    Result<SnapshotRecords> snapshots = co_await CompleteSnapshots(cluster, spec);
+    if (!snapshots && snapshots.error().code == ErrorCode::kNotFound)
+      snapshots = co_await CreateSnapshots(cluster, spec);
     if (snapshots || attempt == kMaxIdempotentCreationAttempts ||
         (snapshots.error().code != ErrorCode::kAlreadyExists &&
          snapshots.error().code != ErrorCode::kConflict)) {

@@ -42,6 +42,10 @@ Status ValidateSnapshotSpec(const SnapshotSpec& spec);
 // with kAlreadyExists for a name in use, and with kNoSpace if a member cannot reserve the bytes
 // that its volume has allocated once more.
 Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster, SnapshotSpec spec);
+// Returns the snapshots of an earlier CreateSnapshots that has confirmed at least one of them, and
+// confirms the others. Fails with kNotFound if the volumes have no such snapshots of one instant.
+Task<Result<std::vector<SnapshotRecord>>> CompleteSnapshots(ClusterAccess cluster,
+                                                            SnapshotSpec spec);
 Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
                                             std::string snapshot_name);
 

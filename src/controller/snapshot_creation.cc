@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 #include <utility>
 
 #include "controller/current_record.h"
@@ -29,6 +30,12 @@ constexpr Duration kMaxHoldDuration = 2s;
 constexpr int kHoldGrowthFactor = 3;
 constexpr int kMaxCreationAttempts = 16;
 
+// Turns the random id of an attempt into that of its snapshot of a volume, and back. So the ids of
+// snapshots show whether they share an instant.
+uint64_t CombineWithVolumeId(uint64_t id, const VolumeLayout& layout) {
+  return (id ^ layout.volume_id) | 1;
+}
+
 // The steps of one volume's creation, in order. All but Finish may be repeated from the first.
 // Those that return kRetry have lost against another change of the volume.
 class SnapshotCreation {
@@ -41,11 +48,16 @@ class SnapshotCreation {
   const SnapshotRecord& GetSnapshot() const { return snapshot_; }
 
   // Builds the record that requests a marker, for a new snapshot id.
-  Task<Result<Outcome>> PrepareRequest(Duration hold_duration);
+  Task<Result<Outcome>> PrepareRequest(uint64_t attempt_id, Duration hold_duration);
   Task<Result<Outcome>> RecordRequest();
   Task<Result<Outcome>> CommitMarker();
   // Returns kDone if no entry after the marker is committed.
   Task<Result<Outcome>> CheckMarkerIsLast();
+  // In place of the steps above, for the snapshot of an earlier command.
+  void TakeOver(const SnapshotRecord& snapshot) {
+    snapshot_ = snapshot;
+    own_ids_.push_back(recorded_id_ = snapshot.id);
+  }
   // Confirms the snapshot, or else removes it.
   Task<Result<Outcome>> Finish(bool is_confirmed);
 
@@ -63,7 +75,7 @@ class SnapshotCreation {
   Task<Status> CheckMembers();
   // Takes over the request of another command, which may be running or not.
   bool TryResume();
-  Status AddSnapshot();
+  Status AddSnapshot(uint64_t attempt_id);
   void StartWriter(const VolumeLayout& layout);
   Task<> SendRequest();
 
@@ -85,7 +97,7 @@ class SnapshotCreation {
 
 using CreationResult = Result<SnapshotCreation::Outcome>;
 
-Task<CreationResult> SnapshotCreation::PrepareRequest(Duration hold_duration) {
+Task<CreationResult> SnapshotCreation::PrepareRequest(uint64_t attempt_id, Duration hold_duration) {
   const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster_, volume_name_);
   if (!inspection) co_return std::unexpected(inspection.error());
   const VolumeStatus& volume = inspection->status;
@@ -100,7 +112,7 @@ Task<CreationResult> SnapshotCreation::PrepareRequest(Duration hold_duration) {
     co_return Outcome::kDone;
   }
   Status status = co_await CheckMembers();
-  if (status) status = AddSnapshot();
+  if (status) status = AddSnapshot(attempt_id);
   if (!status) co_return std::unexpected(status.error());
   members_ = layout.members;
   record_.layout.AdvanceSettings();
@@ -123,8 +135,7 @@ bool SnapshotCreation::TryResume() {
       existing->id != settings.requested_id || IsOwn(*existing)) {
     return false;
   }
-  snapshot_ = *existing;
-  own_ids_.push_back(recorded_id_ = snapshot_.id);
+  TakeOver(*existing);
   return true;
 }
 
@@ -162,7 +173,7 @@ Task<Status> SnapshotCreation::CheckMembers() {
 }
 
 // It replaces a snapshot of the same name whose creation has not finished.
-Status SnapshotCreation::AddSnapshot() {
+Status SnapshotCreation::AddSnapshot(uint64_t attempt_id) {
   if (record_.layout.settings.is_importing && spec_.source_id == 0)
     return MakeError(ErrorCode::kConflict, "volume {} is being imported", volume_name_);
   if (record_.layout.settings.rollback.value_or(Rollback()).id != spec_.rollback_id)
@@ -180,7 +191,7 @@ Status SnapshotCreation::AddSnapshot() {
   }
   if (recorded_id_ != 0 && (existing == nullptr || !IsOwn(*existing))) return MakeDeletionError();
   if (existing != nullptr) settings.Remove(existing->id);
-  snapshot_ = {.id = loop_.GenerateRandom() | 1,
+  snapshot_ = {.id = CombineWithVolumeId(attempt_id, record_.layout),
                .name = spec_.name,
                .unix_time_s = spec_.unix_time_s,
                .source_id = spec_.source_id};
@@ -314,10 +325,11 @@ Task<Status> CommitMarkers(EventLoop& loop, std::deque<SnapshotCreation>& creati
   using enum SnapshotCreation::Outcome;
   const bool is_group = creations.size() > 1;
   Duration hold_duration = is_group ? kMinHoldDuration : Duration::zero();
-  const CreationStep prepare = [&hold_duration](SnapshotCreation& creation) {
-    return creation.PrepareRequest(hold_duration);
-  };
   for (int attempt = 0; attempt < kMaxCreationAttempts; ++attempt) {
+    const CreationStep prepare = [id = loop.GenerateRandom(),
+                                  hold_duration](SnapshotCreation& creation) {
+      return creation.PrepareRequest(id, hold_duration);
+    };
     CreationResult result = co_await RunStep(loop, creations, prepare);
     if (result) result = co_await RunStep(loop, creations, &SnapshotCreation::RecordRequest);
     // It also runs after kRetry: the next inspection waits until a recorded layout is accepted.
@@ -377,6 +389,36 @@ Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster,
   std::vector<SnapshotRecord> snapshots;
   snapshots.reserve(creations.size());
   for (const SnapshotCreation& creation : creations) snapshots.push_back(creation.GetSnapshot());
+  co_return snapshots;
+}
+
+// One confirmed snapshot proves that the markers of its attempt were committed at one instant.
+Task<Result<std::vector<SnapshotRecord>>> CompleteSnapshots(ClusterAccess cluster,
+                                                            SnapshotSpec spec) {
+  Catalog catalog(cluster.metadata);
+  std::vector<SnapshotRecord> snapshots;
+  std::set<uint64_t> attempt_ids;
+  for (const std::string& volume_name : spec.volume_names) {
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name);
+    if (!record) co_return std::unexpected(record.error());
+    const SnapshotRecord* snapshot = record->layout.settings.snapshots.FindByName(spec.name);
+    if (snapshot == nullptr) break;
+    snapshots.push_back(*snapshot);
+    attempt_ids.insert(CombineWithVolumeId(snapshot->id, record->layout));
+  }
+  if (snapshots.size() < spec.volume_names.size() || attempt_ids.size() > 1 ||
+      std::ranges::all_of(snapshots, &SnapshotRecord::IsCreating)) {
+    co_return MakeError(ErrorCode::kNotFound, "the volumes have no snapshot {} of one instant",
+                        spec.name);
+  }
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    if (!snapshots[index].IsCreating()) continue;
+    SnapshotCreation creation(cluster, spec.volume_names[index], spec);
+    creation.TakeOver(snapshots[index]);
+    const CreationResult confirmed = co_await creation.Finish(/*is_confirmed=*/true);
+    if (!confirmed) co_return std::unexpected(confirmed.error());
+    snapshots[index] = creation.GetSnapshot();
+  }
   co_return snapshots;
 }
 

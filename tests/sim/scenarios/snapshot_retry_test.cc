@@ -1,0 +1,53 @@
+// A creation of snapshots of several volumes that is repeated with `allows_existing`.
+
+#include "admin/snapshot_operations.h"
+#include "controller/settings_update.h"
+#include "tests/sim/scenarios/snapshot_scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using SnapshotRetryTest = ScenarioTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRetryTest, ScenarioTest::GetSeeds());
+
+Task<Result<std::vector<SnapshotRecord>>> CreateGroupIfAbsent(Scenario& scenario) {
+  return ExecuteOperation(scenario.GetAdminAccess(),
+                          CreateSnapshotOperation{.volume_names = {scenario.GetVolume(0).name,
+                                                                   scenario.GetVolume(1).name},
+                                                  .name = "daily",
+                                                  .allows_existing = true});
+}
+
+TEST_P(SnapshotRetryTest, GroupThatWasInterruptedBetweenItsConfirmationsIsCompleted) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {256, 256}});
+  const auto get_records = [&](size_t index) {
+    return scenario.GetLayout(scenario.GetVolume(index)).settings.snapshots.records;
+  };
+  const auto snapshots = scenario.GetSimulation().RunTask(CreateGroupIfAbsent(scenario)).value();
+  const RecordEditor undo_confirmation = [](const VolumeStatus& /*volume*/, VolumeRecord& record) {
+    record.layout.settings.snapshots.records.front().size_bytes = 0;
+    return Status();
+  };
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      UpdateRecord(scenario.GetAdminAccess(), scenario.GetVolume(1).name, undo_confirmation)));
+  ASSERT_TRUE(get_records(1).front().IsCreating());
+
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(scenario.GetSimulation().RunTask(CreateGroupIfAbsent(scenario)).value(), snapshots);
+    EXPECT_EQ(get_records(1), std::vector{snapshots[1]});
+  }
+}
+
+TEST_P(SnapshotRetryTest, SnapshotsOfDifferentInstantsAreNoGroup) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {256, 256}});
+  for (const CheckedVolume* volume : scenario.GetVolumes()) {
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        CreateSnapshot(scenario.GetAdminAccess(), volume->name, "daily")));
+  }
+  const auto snapshots = scenario.GetSimulation().RunTask(CreateGroupIfAbsent(scenario));
+  ASSERT_FALSE(snapshots);
+  EXPECT_EQ(snapshots.error().code, ErrorCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace walbd::sim
