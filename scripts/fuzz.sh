@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds the libFuzzer targets and runs them side by side, one core each. See docs/testing.md.
-#   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk, api, difference (default: all)
+#   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk, api, difference, file
+#   (default: all)
 # Corpora, logs and failing inputs stay in build-fuzz/fuzz/TARGET/. $WALBD_FUZZ_RSS_MIB caps the
 # memory of each fuzzer (default: 2048). $WALBD_FUZZ_SEED fixes the random seed.
 set -euo pipefail
@@ -8,15 +9,16 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/common.sh
 
 if [[ ! ${1:-} =~ ^[1-9][0-9]*$ ]]; then
-  echo "usage: $0 SECONDS [nbd|vhost|request|reply|disk|api]..." >&2
+  echo "usage: $0 SECONDS [nbd|vhost|request|reply|disk|api|difference|file]..." >&2
   exit 2
 fi
 duration_seconds=$1
 shift
-if (($# == 0)); then set -- nbd vhost request reply disk api difference; fi
+if (($# == 0)); then set -- nbd vhost request reply disk api difference file; fi
 for target in "$@"; do
   if [[ ! -f tests/fuzz/${target}_fuzzer.cc ]]; then
-    echo "error: unknown target '$target'; expected nbd, vhost, request, reply, disk or api" >&2
+    echo "error: unknown target '$target'; expected nbd, vhost, request, reply, disk, api," \
+      "difference or file" >&2
     exit 2
   fi
 done
