@@ -122,9 +122,12 @@ rows.py has the parameters and targets.
 | `overload` | The worst 100 ms window over the median while the flusher is the bottleneck. It sets `flusher_count = 1`, because on a shared device the default flusher slows the journal writes and never falls behind. It plots the rate and the journal's occupancy. |
 | `restart` | A killed node's time to ready, over a sequential read of as many bytes as its journal had unflushed. `flusher_count = 1` lets the journal fill to the 60% at which the throttle holds it. The journal does not wrap. |
 | `kill`, `pause`, `slow` | The longest stall of any volume before, during and after a node's fault at peak load, and the time from its return to three current replicas. `slow` lets the node run 2 ms in every 20. They plot the rate and the journal's occupancy. |
-| `repair-replay`, `repair-resync`, `repair-drain`, `repair-scrub` | The fleet load's write p99 during that work, over the same load without it. The rate is 90,000 writes/s, or `--rate`. The outage before the replay covers a quarter of the journal, and the pause before the resync lasts twice `--duration`. |
+| `repair-replay`, `repair-resync`, `repair-drain`, `repair-scrub` | The fleet load's write p99 during that work, over the same load without it. The rate is 90,000 writes/s, or `--rate`. The outage before the replay covers a quarter of the journal, and the pause before the resync lasts 30 s. |
 | `repair-quorum-two`, `repair-quorum-all` | A second node is killed 0.3 s after the first has returned with 200 outdated volumes. The outage is the longest write latency of the volumes that lose their quorum. `copy_seconds` is the same copy from one peer without load. |
 | `limits` | The machine: the device, `nbdkit null`, and the unit costs of [the roofline](roofline.md). |
+
+`tail-node-faults` runs all faults of one node on one cluster, and `tail-brief-pauses` both pauses. An open-loop tail row counts only if its control completes
+90% of the rate with a p99 of at most 15 ms (`control_sustained`). `tail-slow-disk` and `tail-brief-pause-*` lower their rate until it does.
 
 The rows with a node's fault, and `tail-bulk-write-link`, run in a network namespace of their own, so they need root. They use `nft`, `tc` and a TUN device.
 `tail-slow-disk` needs the `blkio` controller of cgroup version 1.

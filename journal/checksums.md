@@ -68,3 +68,43 @@ Three alternating runs of 1.5 s with one volume, each process on two cores of a 
 | Writes at depth 256, NBD | 116, 108, 112 | 149, 123, 135 |
 | The same, vhost-user | 114, 104, 110 | 159, 122, 141 |
 | Reads at depth 128 | 174, 142, 150 | 249, 169, 219 |
+
+## The detailed rules, as of commit 784d5b95
+
+From version 3 on, a block's checksum is its hash. A block that was written before keeps its CRC32C, with 0
+mapped to 1, until it is next read or written, so a read accepts a match of either. A scrub pass follows each start.
+The value 0 marks a hole, which reads as
+zeros without a device read. A lost checksum becomes the high 32 bits of the salt with bit 1 set, which no guest can choose
+data for. A deferred block has that value with bit 0 inverted. From version 4, a doubtful block has its hash under the inverted salt.
+The flusher does not write a damaged payload block, and stores its hash in any version. An extent's checksums are loaded on first use: its home page, then its
+entries in the delta page, then the updates in the checkpoint log.
+
+Each 512-byte sector of either kind of page ends with a CRC32C of the rest, seeded with the low 32 bits
+of the salt plus the sector's index, counted from the first home page. A home page's CRC32Cs are XORed with its version times `0x9e3779b1`.
+
+| Sector of | Content |
+|---|---|
+| A home page | 127 `u32` block checksums |
+| A delta page | For four extents: `u8 flags`, and a list of at most 81 of `u16 block`, `u32 checksum`, the `u64` version of the delta page, and the `u8` version of each home page. `block` counts from the first of the four. Releases 0.1 and 0.2 write up to 83 entries, and then zeros |
+
+When a delta sector overflows, the extent with the most entries is written to its home page. Bit `i` of `flags` says that extent `i` is lost, and an invalid
+delta sector counts as having all four set. From version 4, bit `4 + i` says that its blocks without an entry are holes, so a new extent needs no home page.
+Either bit voids the home page until that is written again. When a load finds lost checksums, all their blocks are repaired from peers, and those past the replica's end become holes.
+
+The scrub reads the pages of loaded extents again. If one is invalid, the next checkpoint repeats all checksums of the extent.
+
+A failed read of a page is not cached: the blocks of that request are reported as damaged, and the next request reads the page again.
+A compaction repeats a failed read every 500 ms. It replaces the page only after 30 s of errors during which a superblock
+was readable, and the page's blocks are then repaired from peers. The store's writes wait if its checkpoint log fills meanwhile.
+
+#### Page versions
+
+Versions detect a page that has missed a write. They are 0 before format version 3.
+
+- A delta page's version is the checkpoint log's end at the start of the compaction that wrote it. A sector with a version below that in the
+  root's full checkpoint, or below that of the last write, is invalid.
+- A compaction that resumes after a crash writes every delta page whose version in its full checkpoint exceeds that in the root's full checkpoint.
+- Each write raises a home page's version by a power of 2 up to 64, modulo 256. A sector is valid with the version that its delta sector
+  has, or one such increment ahead, because the home page is written first.
+- A compaction reads a home page before it writes it, and takes the least increment that makes every old sector invalid. That is 1 unless
+  a crash or damage has left the page ahead of its delta sector. It takes 64 if there is none, or if the page is unreadable.

@@ -190,3 +190,36 @@ load average of 70 to 90.
 - If only the destination's QEMU has the object, the migration completes and the guest cannot write until `--unverified` admits it.
 - QEMU 7.2 writes a qcow2 image's persistent bitmaps and lazy refcounts after it has taken the version. Such a disk needs `--unverified`.
   Raw disks, default qcow2 images and QEMU 10 are unaffected.
+
+## The detailed rules, as of commit 784d5b95
+
+The replicas keep an [ownership record](ownership-record.md) of each volume: a random *version* and a list of
+*holders*. A holder is a VM process or a named attachment, and remains one without a connection. Each promise returns the
+record. The writer adopts the one of the highest epoch, `ownership_policy.cc` decides how it changes, and the replicas
+save the result before the epoch-start entry. So every change is an epoch, which fences a removed holder's requests.
+
+A guest's *state* is an attachment id and the version that the guest last used. The gateway saves it, and QEMU carries it
+through migrations and saved states ([design](guest-versions.md)).
+
+| Rule | |
+|---|---|
+| Join | A VM becomes a holder if its guest has no version or the current one, and no holder of another attachment conflicts. Only two readers do not conflict. Any holder excludes plain clients. |
+| Write | A session's first write, and its first after its guest was saved or another holder joined, commits a new version and removes the other holders. The gateway saves that version beside the old one first, so a crash at any point leaves the guest current. |
+| Read | A holder without the epoch reads from the replicas, and then confirms with a quorum that the record still names it. |
+| Leave | A VM leaves at its exit or an unplug. A named attachment lasts until it is deleted. |
+| Force | `takeover`, `detach --force` and `force-recover` remove holders and commit a new version. |
+
+After a switchover the source and the destination are both holders, and the first to write wins. A *successor* of a
+named attachment, or a VM under an unverified handover, remains a holder while its predecessor writes, and removes the
+predecessor with its own first write.
+
+The record has room for about 50 holders. Further read-only VMs read while the version is theirs, and join when there is
+room. Until then they keep no writer out.
+
+**Handover.** The layout may name a destination gateway, which gets a grant. The handover is complete when only that
+gateway has holders. A plain client at the destination reads without an epoch while the source still writes, and its
+first write attaches by force.
+
+**Before format version 4** the record has its earlier fields: one writable VM, and 64 bits of version. Read-only VMs
+keep writers out by their claims, and migrations and named attachments are refused. The first epoch after the format upgrade
+converts the record.

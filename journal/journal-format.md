@@ -45,3 +45,14 @@ reads and the flush. Two mistakes were found by review:
 - The pool assumed that chunks are released in order, apart from at most four. A spilled tail holds 16
   or more, which stopped all reuse and let memory grow at the write rate. It now checks every chunk at
   each checkpoint.
+
+## The order of a checkpoint, as of commit 784d5b95
+
+The order of a checkpoint is: write blocks, sync, write mirror 0, write mirror 1, then reuse journal
+space and freed extents. After a full checkpoint, a compaction writes home pages, syncs, writes delta
+pages, syncs, and writes both roots in turn. Only then is the log before the full checkpoint reused.
+A sync counts only when the syncs and synchronous writes that overlapped it have succeeded too, because a device reports a
+failed flush of its cache once. If one of those writes fails for lack of space, the unsynced writes are repeated first.
+Before it is written, a checkpoint zeroes the block after its end in each mirror, if that block starts a
+checkpoint for that position or cannot be read. Such a checkpoint is left when damage has ended the log
+early. It starts less than one lap after the root that recovery found, so later positions are not checked.

@@ -94,3 +94,37 @@ No descriptor covers the first sector of a store's first stamped batch, or of th
 that position in a property before it writes the batch. An empty batch in front was rejected, because one erasure can cover both. The very first batch of a store
 needs no record: a store that loses it has no replica. A shard has no properties. So the split stamps its first block, and its batches do not fill a
 journal that is still being stamped, except for the boot record after damage.
+
+## The detailed rules, as of commit 784d5b95
+
+Recovery syncs the device, applies the checkpoints from the root on, loads the spills, and applies the
+journal from the last checkpoint's position. A batch is *known durable* if a header within the next
+16 MiB has a higher `durable_position`.
+
+| Finding | Result |
+|---|---|
+| One damaged superblock, property record, root or checkpoint mirror | The other copy is used, and the damaged one is rewritten. Each scrub pass starts by rewriting such copies too |
+| Both copies damaged | The store does not open |
+| A checkpoint that is invalid in mirror 0 and absent from mirror 1 | A torn write: the log ends before it |
+| A checkpoint that is damaged after its salt and position in mirror 0 and unreadable in mirror 1, or a block after the last checkpoint that is unreadable in both | The store does not open |
+| A checkpoint log that ends below a batch's `checkpoint_position` | The store does not open |
+| An incomplete batch that is not known durable, and has a sector with the stamp of another write | A torn write: the journal ends before it |
+| A damaged batch that is not known durable, and has no such sector, or an invalid stamp after the last batch | The journal ends before it, and every replica becomes unverified |
+| A damaged batch of version 1 to 3 that is not known durable | It counts as a torn write |
+| A batch with an unreadable block that is not known durable, or an unreadable block after the last batch | The journal ends before it, and every replica is marked suspect |
+| A damaged batch that is not known durable, and an unreadable block where a later header may be | Likewise |
+| A damaged payload that is known durable | The entry is kept. Its block reads as damaged until it is repaired from a peer |
+| A batch that is not known durable, with at most one wrong byte in each payload block | The bytes are corrected, by the CRC32C and the hash, and the batch is kept |
+| A batch of version 3 that is not known durable, is readable, and has one damaged block | The block is restored from the parity, and the batch is kept |
+| A damaged header that is known durable | The journal ends before it, and every replica is marked suspect |
+| A boot count or durable position below the one published in etcd, or a shard behind another shard's checkpoint | Every replica is marked suspect |
+| A damaged or outdated sector of a home page or a delta page | Its 127 blocks, or its four extents, read as damaged until they are rewritten or repaired |
+| A damaged block | It reads as damaged until it is rewritten or repaired |
+| A newer version in the first intact superblock | The store does not open, and is not changed |
+
+A failed read of a block is retried once. If that fails too, the block is unreadable and counts as
+damaged, whatever its checksum. If recovery needs an unreadable block of the journal, of a spill, or of mirror 0 after the last
+checkpoint, the store does not open, and the node tries again. The results in the table apply after 20 s if every volume on the
+store has a quorum elsewhere, and otherwise after 2 minutes. A sector of the last batches before a crash that returns to
+its earlier content looks like a torn write. The comparison with the published progress detects that unless those batches are newer than the last
+publication ([proof](journal-stamps.md#what-remains-undetectable)).

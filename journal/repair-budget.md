@@ -91,3 +91,28 @@ Single runs of `bench/run --quick --rate 50000 --warmup 1 --duration 2` on an id
 | `tail-discard` | 2.98, 1.65 | 1.15 |
 
 So the earlier 22.9 s until three replicas, with 131 s of the host's delays, did not recur. Two ideas were not tried: a longer pause between discards, and a rate for a replay with a floor above its volumes' write rate.
+
+## The detailed rules, as of commit 784d5b95
+
+Resyncs, moves and the scrub share [one budget](repair-budget.md) on each node, which applies to sources and to targets.
+
+| Condition on the node | Rate of background work |
+|---|---|
+| No client request for 3 s | Unlimited |
+| Clients are active | The highest rate at which their p99 stays within 1.5 times its baseline, or within 0.25 ms of it. At least 16 MiB/s. |
+| A volume has no quorum until its resync ends | Unlimited for that copy, and 16 MiB/s for all other work |
+
+A node measures latency twice: the time that requests spend in it, every 50 ms, and the latency that writers report, every second.
+The *baseline* of each is its p99 without background work. After the clients' own load has raised their latency, the rate stays at its
+minimum for a few seconds, in which the new baseline is measured.
+
+A resyncing voter whose commit seq stops asks its peers for their state, and so notices a lost quorum within 0.15 s of a waiting write, or 0.4 s if the peer
+is silent. Reads of an attached volume continue meanwhile: the current replica serves them, and the resyncing one confirms the epoch. A new attach waits for the copy.
+
+On a machine whose latency varies widely by itself, the rate can stay near its minimum.
+
+A [replay](replay.md) has no rate limit, because it must be faster than its volume's writes. Its source and its target each start one batch of 128 KiB
+per loop iteration, and more on a saturated thread.
+
+The scrub reads every allocated block once per `scrub_interval_seconds`, a week by default. It spreads a pass over half of that time, at no less than
+16 MiB/s. A pass also starts 60 s after each start of the store, at the saved position. `status` shows the time since each store's last pass ended.

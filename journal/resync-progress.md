@@ -51,3 +51,15 @@ And a learner was dropped whenever the voter that it replaced answered, so a sho
 
 The deficit counts only from an outage on, and takes effect only in a second one, so a long resync alone replaces nothing. In `FlappingNodeTest`, 7 s away and 1 s back
 leads to one learner and one replacement, although the copy takes two cycles. 4 s away and 12 s back leads to none.
+
+## The detailed rules, as of commit 784d5b95
+
+A resync [keeps its progress](resync-progress.md). Its cursor survives a restart. If its log falls behind again, steps 1 to 3 repeat, and a block that is
+already copied is copied again only if it changed after the end of that log. The source knows those changes for its last 3 million entries,
+in memory. A source that has restarted lists all changes since the base. Before format version 4, a restarted log restarts the copy.
+
+An *overrun* is a failure to catch up while connected to one writer: a resync that restarts, another
+resync while the store throttles appends, or 10 s of replay in which the lag grew. After three, the
+replica reports that it is **too slow**, until it has neither replayed nor resynced for 60 s. Its log
+then has priority: each batch of step 3 waits, for at most 10 s, until the log holds the entries that
+were committed before it. The copy returns to full speed when the log has caught up.

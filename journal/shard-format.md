@@ -89,3 +89,58 @@ A move waits on a full file system, and so does an opening that has to finish on
 `CrashTest` runs its model on three shards with concurrent moves. `SplitTest` and `ShardMoveTest` cut the power at every write, sync and discard of a split, from each format version, and of a move. `LargeSplitTest` samples those of a simulated 20 TiB device. `StoreConversionTest` splits
 a store that release 0.3 wrote. `ShardStressTest` runs four threads under ThreadSanitizer. Disabling the marking of foreign extents, the shared flush results, the checkpoints' progress and the recorded verdict together
 failed the test of each.
+
+## The detailed rules, as of commit 784d5b95
+
+From version 4, a store has one to eight shards. Each has its own replicas, journal, checkpoint log, root and delta pages, in the formats above. They share the
+superblock, the properties, the salt, the home pages and the extents. An extent and its home page belong to the shard whose checkpoint maps it.
+[The journal entry](shard-format.md) has the reasons.
+
+| Region | Division among N shards |
+|---|---|
+| Journal | N rings of equal size, rounded down to 4 KiB |
+| Each mirror of the checkpoint log | N slices. The superblock has the size of those after the first, a multiple of 512 KiB, and shard 0 has the rest |
+| A slice | The root, then half of the shard's delta pages: the even ones in mirror 0 and the odd ones in mirror 1. The ring ends the slice, and its size is a multiple of 256 KiB |
+| Delta pages | They stay those of shard 0, whose slices have none |
+
+A ring must be as large as the delta pages in its slice. If the mirrors are too small for that, as on a device above 7.9 TiB, shard 0 keeps them whole, and the further slices are in the
+last extents of the block region: first those of mirror 0, then those of mirror 1, and then one unused extent. Each such slice has a ring of at least the size in the superblock. They take 0.04% of the capacity at 20 TiB.
+
+The roots in the header are zeros. A shard holds at most one replica per 512 KiB of its share of a mirror, and one per 384 KiB of its ring.
+
+N is the highest count for which a shard gets 64 MiB of journal and a share of 4 MiB, and shard 0 can hold the replicas that exist at the split. That is 8 for a new store with a journal of 512 MiB
+or more, on a device of any size. A large store whose last extents are in use or reserved at the split gets fewer: 3 at 20 TiB. N never changes afterwards.
+
+#### The split
+
+A format writes one shard. A store of version 4 is split while it opens, and all its replicas stay in shard 0.
+
+1. The store recovers, flushes its journal, and writes and compacts a full checkpoint.
+2. It writes each shard's first checkpoint and root to mirror 1. A crash leaves one shard, whose recovery repairs mirror 1.
+3. It writes the superblocks, and then mirror 0. A crash leaves all shards, whose recoveries repair mirror 0.
+
+The new journal and checkpoint positions are at least one lap beyond the old ones, so whatever remains in a ring counts as an earlier lap. On a full file system,
+the split is left to the next start.
+
+#### Opening
+
+The shards recover together. All apply their checkpoints and claim their extents before any replays its journal. A finding of one shard applies to the replicas of
+all. It is recorded in property 3 before the first boot record, and cleared after the last.
+
+A shard's *progress* is its durable journal position plus the value of its last boot record, modulo 2^64. The store's durable position is the sum. The record in etcd, a receipt and
+every checkpoint list the progress of each shard, so the writes of one shard cannot hide that another has lost a batch.
+
+A sync of one shard counts only when the overlapping syncs and synchronous writes of all shards have succeeded. A freed extent returns to the
+pool only when its shard has no unsynced write of its home page.
+
+#### Moves
+
+A replica changes shards without a copy of its blocks.
+
+1. The source flushes it, and writes a full checkpoint with a new, even, random move id. The compaction moves the delta entries of its extents to their home pages.
+2. The target writes a full checkpoint. The compaction gives its delta pages the versions of those home pages, and no entries for them.
+3. The target writes a full checkpoint that has the replica, with the move id plus 1.
+4. The source deletes the replica without freeing its extents. The target serves it when that deletion is checkpointed.
+
+The target refuses the replica unless the store has 6 spare extents, because both shards reserve its spills until step 4. A recovery that finds both move ids performs step 4 before the store opens, and on a full file system waits for space to do so. A move rewrites
+at most 4 KiB for each extent, 0.1% of the replica's allocated size.

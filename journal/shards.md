@@ -159,3 +159,51 @@ At that rate both use all six cores, and neither is clearly better. In the full 
 - A volume has one thread in each store, and its shard's part of the journal.
 - The bounds on a confined gateway's connections and unread replies hold for each shard, so they are up to eight times as large for a store.
 - With fewer threads than shards, the journals of the other shards stay unused.
+
+## The detailed rules, as of commit 784d5b95
+
+### Shards
+
+A store has [up to eight shards](shards.md): one for each 64 MiB of journal, and fewer on a small device.
+A shard's thread decrypts, checks, journals, acknowledges and flushes the writes of its replicas, so no write passes between threads.
+A node divides its usable cores among its stores, and a store gives new replicas only to as many shards as it has threads.
+
+Shard 0 also has the listener, the etcd client and the *router*, which knows the shard of each replica.
+
+| Request | Path |
+|---|---|
+| A writer's session, a transfer of blocks | Runs on a connection of the replica's shard. Any other connection answers with a redirect, which the client remembers. |
+| Creation, deletion, a layout | The router forwards it to the replica's shard, from any connection. |
+| Status, activity | The router asks every shard and merges the replies. |
+| Revocations, tombstones | Shard 0 executes it. |
+
+So the controller and the commands do not know of shards. A client thread has one connection for each shard in which it has a session.
+
+**Placement.** A volume's id modulo 8 names its shard in each store and its loop in a gateway, so a loop normally has one connection to a store. A creation chooses the id
+whose shards have the fewest replicas. If the named shard is 75% utilized, or has a third more replicas than another, a new replica goes to the one with the fewest.
+
+**Moves.** A shard that is 75% utilized for 0.5 s, plus 1 s for each 100 GiB that it holds, gives replicas to threads that remain at least 25 points less utilized than it was.
+Its busiest replica stays, and small replicas go first. Up to 32 move together, and a move copies no block. The replica stops for a few checkpoints,
+which take up to half a second on a saturated shard, plus 5 to 30 ms for each GiB that it has written at random, and 5 to 20 s on a saturated shard of a full node. Its writer then attaches it again.
+The other two replicas form the quorum meanwhile: a replica does not move while another member has stopped acknowledging, and the members
+take turns by the clock to start moves. Where the nodes' clocks differ by half a second, two moves can overlap, and the client waits for the shorter one.
+A replica also stays while it resyncs, has damaged blocks, or has not finished the audit of its holes after an upgrade.
+
+**Failure.** The device is the unit of failure: a failed write or sync of one shard stops all, and a rollback makes the replicas of all suspect.
+
+**The split.** A store of format version 3 has one shard. After the format upgrade to version 4 it closes and opens again by itself, at a random
+time within 5 s for each node of the cluster, and only while each of its volumes has a current quorum without it. All its replicas
+start in shard 0, and move when their load calls for it.
+
+### Threads
+
+A store runs its shards' loops, and a gateway its I/O loops, on [as few threads as the load allows](tail-latency.md). Loops share a thread up to 55%
+utilization while the machine has idle cores, and up to 80% otherwise. Threads are added after 40 to 80 ms of overload. A loop moves only between iterations, so its objects need no locks.
+An iteration handles at most 16 ready descriptors.
+
+A thread polls before it sleeps, for up to 1 ms, while it is at least 25% utilized or the requests of one connection follow each other closely.
+One volume with back-to-back writes thus keeps a core busy on its gateway and on each of its stores. Any other thread sleeps at once, and so does
+one that loses over 3% of its time to other threads while it polls.
+
+The shards of a store on tmpfs write through a shared mapping of the file, because `pwrite` would serialize them. The file's pages then count in the
+node's resident memory as `RssShmem`. A store on a disk is not mapped.
