@@ -18,6 +18,9 @@ when a quorum has its extents. Discards, and writes to granted extents, pass a w
 Nothing that has a seq is withdrawn or reordered, and no waiting write has been acknowledged, so the protocol's safety argument is unchanged. Pins are not durable, and no format changes.
 A store of release 0.3 never reports the state and so gets no request. A gateway of release 0.3 ignores it, and behaves as before.
 
+The first version moved the selected entry to the front before the pacer had admitted it. A model that read the code found that this could separate the parts of one write, so that
+the last part, which acknowledges the write, passed the first. An entry now moves only when it gets its seq. No run had shown that loss.
+
 **Cost.** None without overcommit, or above the threshold. Below it, a session's first write to each extent, and its first after a discard there, takes one more round trip. That was not timed.
 
 **What can still block a discard.**

@@ -20,7 +20,8 @@ void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch) {
 
 // PartialWriter may put entries with `done` between two parts of a write. They overlap the second
 // part, which therefore cannot pass the first.
-bool LogWindow::MoveReadyEntryFirst(absl::FunctionRef<bool(const LogEntry&)> is_ready) {
+std::optional<size_t> LogWindow::FindReadyEntry(
+    absl::FunctionRef<bool(const LogEntry&)> is_ready) const {
   const auto first = slots_.end() - static_cast<ptrdiff_t>(CountUnnumbered());
   Roaring passed_blocks;
   for (auto slot = first; slot != slots_.end(); ++slot) {
@@ -31,16 +32,21 @@ bool LogWindow::MoveReadyEntryFirst(absl::FunctionRef<bool(const LogEntry&)> is_
       passed_blocks.addRange(blocks.first, blocks.GetEnd());
       continue;
     }
+    return slot - first;
+  }
+  return std::nullopt;
+}
+
+// The entries that stay unnumbered keep their order, on which FindReadyEntry relies.
+void LogWindow::NumberNext(uint64_t epoch, TimePoint now, size_t index) {
+  if (index > 0) {
+    const auto first = slots_.end() - static_cast<ptrdiff_t>(CountUnnumbered());
+    const auto slot = first + static_cast<ptrdiff_t>(index);
     const uint64_t cost = slot->request.entry.GetCost();
     slot->cost_before = first->cost_before;
     for (auto passed = first; passed != slot; ++passed) passed->cost_before += cost;
     std::rotate(first, slot, std::next(slot));
-    return true;
   }
-  return false;
-}
-
-void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {
   GetSlot(++last_seq_).time = now;
   GetRequest(last_seq_).entry.position = {.epoch = epoch, .seq = last_seq_};
 }

@@ -47,18 +47,21 @@ class LogWindow {
   uint64_t GetCost(uint64_t after_seq, uint64_t through_seq) const {
     return GetCostBefore(through_seq + 1) - GetCostBefore(after_seq + 1);
   }
-  // The cost of the first unnumbered entry, which must exist.
-  uint64_t GetNextCost() const { return GetCost(last_seq_, last_seq_ + 1); }
+  // The cost of the unnumbered entry at `index`, which must exist.
+  uint64_t GetNextCost(size_t index) const {
+    return GetCost(last_seq_ + index, last_seq_ + index + 1);
+  }
   uint64_t GetUnnumberedCost() const { return total_cost_ - GetCostBefore(last_seq_ + 1); }
 
   // Queues an unnumbered write or zero entry. `done` may be empty. An entry `is_patch` if it writes
   // a whole block for a client's write of a part of it.
   void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
-  // Moves the first unnumbered entry that `is_ready` and may pass those before it to their front.
-  // Returns false if there is none. An entry passes neither one that it overlaps, nor an entry
-  // without `done` directly before it, which its own `done` completes too.
-  bool MoveReadyEntryFirst(absl::FunctionRef<bool(const LogEntry&)> is_ready);
-  void NumberNext(uint64_t epoch, TimePoint now);
+  // Returns the index of the first unnumbered entry that `is_ready` and may pass those before it.
+  // An entry passes neither one that it overlaps, nor an entry without `done` directly before it,
+  // which its own `done` completes too.
+  std::optional<size_t> FindReadyEntry(absl::FunctionRef<bool(const LogEntry&)> is_ready) const;
+  // Gives the next seq to the unnumbered entry at `index`, which is 0 or from FindReadyEntry.
+  void NumberNext(uint64_t epoch, TimePoint now, size_t index = 0);
   // Numbers an entry that changes no content, ahead of the unnumbered writes: a snapshot's marker,
   // or a copy of inherited blocks. It is sent again like a write, but is none for HasPendingWrites.
   void NumberInternalEntry(LogEntry entry, Callback<Status> done, uint64_t epoch, TimePoint now);

@@ -429,20 +429,23 @@ void Replicator::NumberEntries() {
   while (window_.CountUnnumbered() > 0) {
     const uint64_t uncommitted_blocks =
         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq());
-    if (uncommitted_blocks >= kMaxUncommittedBlocks || !space_gate_.SelectNextEntry()) return;
+    if (uncommitted_blocks >= kMaxUncommittedBlocks) return;
+    const std::optional<size_t> index = space_gate_.SelectNextEntry();
+    if (!index) return;
+    const uint64_t cost_blocks = window_.GetNextCost(*index);
     const uint64_t free_blocks =
         std::min(kMaxUncommittedBlocks - uncommitted_blocks,
-                 bulk_window_.GetFreeBlocks(window_.GetNextCost(), uncommitted_blocks));
+                 bulk_window_.GetFreeBlocks(cost_blocks, uncommitted_blocks));
     if (free_blocks == 0) return;
     if (pacer_.IsActive(now)) {
       const uint64_t waiting_blocks = std::min(window_.GetUnnumberedCost(), free_blocks);
-      const Duration delay = pacer_.TryAdmit(window_.GetNextCost(), waiting_blocks, now);
+      const Duration delay = pacer_.TryAdmit(cost_blocks, waiting_blocks, now);
       if (delay > Duration::zero()) {
         if (!std::exchange(has_paced_in_phase_, true)) loop_.CountEvent("writer.paced");
         return send_timer_.StartOrKeepEarlier(delay);
       }
     }
-    window_.NumberNext(attacher_.GetEpoch().epoch, now);
+    window_.NumberNext(attacher_.GetEpoch().epoch, now, *index);
     space_gate_.OnEntryNumbered(window_.GetRequest(window_.GetLastSeq()).entry);
   }
 }

@@ -33,12 +33,12 @@ bool SpaceGate::IsActive() const {
   return std::ranges::any_of(members_, [](const auto& member) { return NeedsRequests(*member); });
 }
 
-bool SpaceGate::SelectNextEntry() {
-  if (!IsActive()) return true;
+std::optional<size_t> SpaceGate::SelectNextEntry() const {
+  if (!IsActive()) return 0;
   // Without a quorum the write enters the log, where a resyncing member notices that it waits.
   const bool has_quorum =
       layout_.HasQuorum([this](size_t index) { return CanAcknowledge(*members_[index]); });
-  return window_.MoveReadyEntryFirst([&](const LogEntry& entry) {
+  return window_.FindReadyEntry([&](const LogEntry& entry) {
     return entry.kind != EntryKind::kWrite || layout_.HasQuorum([&](size_t index) {
       MemberSession& member = *members_[index];
       if (!CanAcknowledge(member)) return !has_quorum;

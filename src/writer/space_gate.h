@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "io/event_loop.h"
 #include "writer/log_window.h"
@@ -20,9 +21,8 @@ class SpaceGate {
   SpaceGate(EventLoop& loop, const VolumeLayout& layout, const MemberSessions& members,
             LogWindow& window, std::move_only_function<void()> send_entries);
 
-  // Moves an entry that may be numbered to the front of the unnumbered ones. Returns false if there
-  // is none.
-  bool SelectNextEntry();
+  // Returns the index, among the unnumbered entries, of one that may be numbered.
+  std::optional<size_t> SelectNextEntry() const;
   void OnEntryNumbered(const LogEntry& entry);
   // Asks the members for the extents of the unnumbered writes.
   void RequestSpace();

@@ -50,17 +50,30 @@ TEST_F(LogWindowTest, ReadyEntryPassesOnlyIndependentEntries) {
   PushZero(30);
   const auto is_zero = [](const LogEntry& entry) { return entry.kind == EntryKind::kZero; };
 
-  ASSERT_TRUE(window_.MoveReadyEntryFirst(is_zero));
-  EXPECT_EQ(window_.GetNextCost(), 1);
-  window_.NumberNext(1, {});
-  EXPECT_FALSE(window_.MoveReadyEntryFirst(is_zero));
-  EXPECT_EQ(window_.GetNextCost(), 4);
+  ASSERT_EQ(window_.FindReadyEntry(is_zero), 4);
+  EXPECT_EQ(window_.GetNextCost(4), 1);
+  window_.NumberNext(1, {}, 4);
+  EXPECT_FALSE(window_.FindReadyEntry(is_zero));
+  EXPECT_EQ(window_.GetNextCost(0), 4);
   EXPECT_EQ(window_.GetUnnumberedCost(), 7);
 
-  while (window_.MoveReadyEntryFirst([](const LogEntry&) { return true; }))
-    window_.NumberNext(1, {});
+  while (const auto index = window_.FindReadyEntry([](const LogEntry&) { return true; }))
+    window_.NumberNext(1, {}, *index);
   window_.CompleteThrough(window_.GetLastSeq(), {});
   EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{30, 20, 14}));
+}
+
+TEST_F(LogWindowTest, LastPartOfAWriteDoesNotPassAPartThatWasReadyEarlier) {
+  StartEpoch(1, 1);
+  PushZero(10);
+  window_.Push({.kind = EntryKind::kZero, .blocks = {20, 1}}, nullptr);
+  PushZero(21);
+  const auto find_entry = [this](uint64_t block) {
+    return window_.FindReadyEntry(
+        [block](const LogEntry& entry) { return entry.blocks.first == block; });
+  };
+  EXPECT_EQ(find_entry(20), 1);  // The pacer then postpones it.
+  EXPECT_FALSE(find_entry(21));
 }
 
 // Epoch 1 has the entries of blocks 10 to 13 at seqs 2 to 5, of which the first has completed.
