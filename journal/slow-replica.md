@@ -135,8 +135,8 @@ The last column was a wrong guess. Each phase admits one entry early, which is a
 The writer cannot tell this node from a slow one, because it sees only its own volume. The missing fact is each store's total append rate: a member whose store completes
 about as much as its peers' is healthy, and deserves back-pressure beyond a fifth.
 
-Each store now reports that rate and its peak once in 0.8 s (`replica/append_meter.h`). If a lagging member's store reaches 85% of a current peer's peak, its volume is paced to 75% of the rate that
-the member has given it, without probes (`writer/member_rate.h`). The comparison uses the peak because following a slow member lowers the peers' current rates to its own.
+Commit 173ca8b3 built that, and **was reverted**. Each store reports that rate and its peak once in 0.8 s. If a lagging member's store reaches 85% of a current peer's peak, its volume is paced to 75% of the rate that
+the member has given it, without probes. The comparison uses the peak because following a slow member lowers the peers' current rates to its own.
 
 Single simulator runs of 40 s, with links of 16 MiB/s and four writes of 1 MiB in flight for each volume unless stated. Cells hold the worst lag in the last 8 s in entries, the exits from the window, and the total MiB/s in those 8 s.
 
@@ -156,6 +156,10 @@ Single simulator runs of 40 s, with links of 16 MiB/s and four writes of 1 MiB i
 - Its cost on three equal nodes was within the noise of a loaded machine, with the fourth column's constants: `sequential` ran at 1,208, 1,434 and 1,411 MiB/s without it, and at 1,388 and 1,122 with it.
 - A node that is over 15% slower than both peers still gets only the fixed fifth.
 - The peak halves in two minutes. By reading, saturating clients therefore follow a node that slows down by less than about 8% a minute, and after bulk writes the rule does not apply to small ones for some minutes.
+
+**Why it was reverted.** A model that read the change suspected that a healthy store behind a slow path would count as busy, and the simulator confirmed it. With one gateway's path to one node
+limited to a fifth of the volume's rate, the volume fell from 1,572 commits in 3 s to 234 and 237 for two of its three members, and kept 1,526 for the third. That breaks F4. The store's rate
+says that the store is healthy, but not whether the volume waits for its share of the store or for its own path. `F4SlowPathToABusyNodeIsNotFollowed` now guards the case.
 
 ## A replica that never catches up
 

@@ -226,17 +226,6 @@ inline constexpr Duration kLoadPeriod = 800ms;
 // Reads and writes of this size or more yield to the smaller ones of other volumes.
 inline constexpr uint32_t kBulkBlocks = 16;
 
-// The cost that a store appends for all its replicas.
-struct StoreRates {
-  uint32_t blocks_per_second = 0;       // In the last kLoadPeriod.
-  uint32_t peak_blocks_per_second = 0;  // The highest such rate. It decays over minutes.
-
-  bool operator==(const StoreRates&) const = default;
-  static void VisitFields(auto& self, auto& visit) {
-    visit(self.blocks_per_second, self.peak_blocks_per_second);
-  }
-};
-
 struct Progress {
   uint64_t durable_seq = 0;         // Its log is durable, and matches the writer's, up to this seq.
   uint64_t stable_seq = 0;          // It never needs the entries up to this seq from a peer.
@@ -252,7 +241,6 @@ struct Progress {
   // as lagging for this volume too.
   bool has_starved_replica = false;
   bool is_low_on_space = false;  // Its store may run out of extents. See SpaceRequest.
-  StoreRates store_rates;        // Zero except in the first Progress of each kLoadPeriod.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
@@ -262,7 +250,6 @@ struct Progress {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(240, self.has_starved_replica);
     visit(36, self.is_low_on_space);
-    visit(241, self.store_rates);
   }
 };
 

@@ -44,7 +44,6 @@ bool AppendQueue::TryAppend(const LogEntry& entry) {
   if (!(is_inherited ? core_.log.TryAdmitInherited(entry) : core_.log.TryAdmit(entry)))
     return false;
   core_.log.Append(entry);
-  core_.context.RecordAppend(entry.GetCost());
   if (entry.position.seq <= core_.known_commit_seq) ApplyCommit();
   return true;
 }

@@ -120,15 +120,7 @@ void Follower::SendProgress() {
                .has_small_requests = core_.log.HasSmallRequests(),
                .is_resyncing = core_.IsResyncing(),
                .has_starved_replica = core_.context.GetBackground().HasStarvedReplica(),
-               .is_low_on_space = has_reported_low_space_,
-               .store_rates = TakeStoreRates()});
-}
-
-StoreRates Follower::TakeStoreRates() {
-  const TimePoint now = core_.loop.GetTime();
-  if (now < next_rate_report_time_) return {};
-  next_rate_report_time_ = now + kLoadPeriod - core_.loop.GetUnixTime() % kLoadPeriod;
-  return core_.context.SampleStoreRates();
+               .is_low_on_space = has_reported_low_space_});
 }
 
 }  // namespace walbd

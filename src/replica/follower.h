@@ -45,8 +45,6 @@ class Follower {
 
  private:
   void SendProgress();
-  // Returns zeros if it has already returned the rates in this kLoadPeriod.
-  StoreRates TakeStoreRates();
 
   ReplicaCore& core_;
   const ReplyAddress writer_;
@@ -61,7 +59,6 @@ class Follower {
   // One entry at a time is timed until it is acknowledged. The seq is 0 if none is.
   uint64_t timed_seq_ = 0;
   TimePoint timed_arrival_time_;
-  TimePoint next_rate_report_time_;
   Timer progress_timer_;
 };
 

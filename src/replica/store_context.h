@@ -2,12 +2,10 @@
 
 #include <cstdint>
 #include <memory>
-#include <utility>
 
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
 #include "protocol/store_client.h"
-#include "replica/append_meter.h"
 #include "replica/background_scheduler.h"
 #include "replica/replica_options.h"
 #include "replica/scrub_progress.h"
@@ -21,7 +19,6 @@ struct StoreRun {
   StoreProgress initial_progress;
   std::shared_ptr<ScrubProgress> scrub_progress;
   std::shared_ptr<BackgroundBudget> budget;
-  std::shared_ptr<AppendMeter> append_meter = std::make_shared<AppendMeter>();
 };
 
 // What the replicas of one shard share.
@@ -39,16 +36,6 @@ class StoreContext {
   uint64_t GetRunId() const { return run_.id; }
   StoreProgress GetInitialProgress() const { return run_.initial_progress; }
 
-  // Small appends are added up first, because all shards' threads share the meter.
-  void RecordAppend(uint64_t cost_blocks) {
-    unmetered_blocks_ += cost_blocks;
-    if (unmetered_blocks_ < kBulkBlocks) return;
-    run_.append_meter->AddBlocks(std::exchange(unmetered_blocks_, 0));
-  }
-  StoreRates SampleStoreRates() {
-    return run_.append_meter->SampleRates(loop_.GetTime(), loop_.GetUnixTime());
-  }
-
  private:
   EventLoop& loop_;
   Store& store_;
@@ -57,7 +44,6 @@ class StoreContext {
   StoreClient peers_;
   BackgroundScheduler background_;
   RequestTotals client_reads_;
-  uint64_t unmetered_blocks_ = 0;
 };
 
 }  // namespace walbd

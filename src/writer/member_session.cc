@@ -209,11 +209,7 @@ void MemberSession::OnProgress(const Progress& progress) {
     InvalidateCatchUp();
   } else if (progress.durable_seq > progress_.durable_seq) {
     acknowledged_entry_count_ += progress.durable_seq - progress_.durable_seq;
-    rate_.AddEntries(progress.durable_seq - progress_.durable_seq);
     is_catch_up_current_ = false;
-  }
-  if (progress.store_rates != StoreRates()) {
-    rate_.RecordReport(progress, client_.GetLoop().GetTime());
   }
   progress_ = progress;
   if (!progress.is_resyncing) acknowledged_.seq = progress.durable_seq;

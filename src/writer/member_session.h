@@ -11,7 +11,6 @@
 #include "io/event_loop.h"
 #include "protocol/store_client.h"
 #include "writer/log_window.h"
-#include "writer/member_rate.h"
 #include "writer/space_grants.h"
 #include "writer/write_pacer.h"
 
@@ -96,7 +95,6 @@ class MemberSession : private Exchange::Handler {
   void EndPacingCycle(const WritePacer& pacer) {
     is_nearly_equal_ = pacer.IsNearlyEqual(std::exchange(acknowledged_entry_count_, 0));
   }
-  const MemberRate& GetRate() const { return rate_; }
   std::string Describe() const;
 
   // Applies a new layout that lists this replica. Attach follows.
@@ -184,7 +182,6 @@ class MemberSession : private Exchange::Handler {
   uint64_t acknowledged_entry_count_ = 0;  // In the current cycle of the WritePacer.
   bool is_nearly_equal_ = false;
   SpaceGrants space_grants_;
-  MemberRate rate_;
   Backoff retry_delay_;
   Timer retry_timer_;
 };

@@ -401,22 +401,11 @@ void Replicator::StartPacingPhase(TimePoint now) {
 
 bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
   const uint64_t next_seq = member.GetProgress().durable_seq + 1;
+  if (!member.IsFollowing()) return false;
+  if (member.GetProgress().has_starved_replica) return true;
   if (next_seq > window_.GetCompletedSeq()) return false;
   return next_seq < window_.GetFirstSeq() ||
          now - window_.GetCompletionTime(next_seq) > kLagTolerance + window_.GetCommitLatency() / 2;
-}
-
-void Replicator::RecordLagOf(const MemberSession& member, TimePoint now) {
-  const bool is_lagging = IsLagging(member, now);
-  if (!is_lagging && !member.GetProgress().has_starved_replica) return;
-  pacer_.RecordLag(member.IsNearlyEqual(), now);
-  const auto is_matched_peer = [&](const auto& peer) {
-    return peer->GetCountedSeq() >= window_.GetCompletedSeq() &&
-           member.GetRate().IsStoreAsFastAs(peer->GetRate(), now);
-  };
-  if (is_lagging && std::ranges::any_of(members_, is_matched_peer)) {
-    pacer_.RecordBusyMemberLag(member.GetRate().GetEntriesPerSecond(), now);
-  }
 }
 
 void Replicator::NumberEntries() {
@@ -424,7 +413,7 @@ void Replicator::NumberEntries() {
   const TimePoint now = loop_.GetTime();
   if (pacer_.IsPhaseOver(now)) StartPacingPhase(now);
   for (const auto& member : members_) {
-    if (member->IsFollowing()) RecordLagOf(*member, now);
+    if (IsLagging(*member, now)) pacer_.RecordLag(member->IsNearlyEqual(), now);
   }
   while (window_.CountUnnumbered() > 0) {
     const uint64_t uncommitted_blocks =

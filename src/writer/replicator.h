@@ -92,8 +92,6 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnSendTimer();
   void SendEntries();
   void NumberMarker();
-  // Tells the pacer if `member` lags, for this volume or for another one.
-  void RecordLagOf(const MemberSession& member, TimePoint now);
   void NumberEntries();
   void StartPacingPhase(TimePoint now);
   bool IsLagging(const MemberSession& member, TimePoint now);

@@ -15,12 +15,6 @@ constexpr double kMinProbeDecay = 0.5;
 constexpr double kMaxWaitingOverUncommitted = 4;
 // Drained journals are refilled at this multiple of the flush rate, until their throttles apply.
 constexpr double kRefillRateShare = 1.1;
-// Of a busy member's rate. The remainder lets it catch up.
-constexpr double kBusyMemberRateShare = 0.75;
-// Of the unpaced rate. A member above it catches up at the paced rate.
-constexpr double kMaxBusyMemberRateShare = 0.95;
-// Of the unpaced rate. It applies if a busy member's store serves only its other volumes.
-constexpr double kMinBusyRateShare = 1.0 / 16;
 // Admissions may fall this far behind the rate, so that a late timer does not lower it.
 constexpr Duration kPacingBurstTime = 1ms;
 
@@ -39,9 +33,7 @@ bool WritePacer::StartPhase(const CommitTotals& totals, uint8_t flusher_load_per
   const bool is_probe = period_time < kProbeDuration;
   if (!is_probe) EndCycle(totals, flusher_load_percent, now);
   // Without a lag the volume was not paced, nor did it take the capacity that others left.
-  if ((is_probing_ && busy_lag_time_ < phase_start_.time) || !has_lagged_) {
-    RecordProbe(MakeSample(phase_start_, {now, totals}));
-  }
+  if (is_probing_ || !has_lagged_) RecordProbe(MakeSample(phase_start_, {now, totals}));
   phase_start_ = {now, totals};
   is_probing_ = is_probe;
   has_lagged_ = false;
@@ -87,15 +79,6 @@ void WritePacer::RecordLag(bool is_nearly_equal, TimePoint now) {
   if (is_nearly_equal) lag_time_ = now;
 }
 
-void WritePacer::RecordBusyMemberLag(double entries_per_second, TimePoint now) {
-  if (last_cycle_.entry_count == 0 || entries_per_second == 0) return;
-  const double member_rate = entries_per_second * last_cycle_.cost_blocks / last_cycle_.entry_count;
-  lag_time_ = now;
-  if (member_rate >= GetUnpacedRate() * kMaxBusyMemberRateShare) return;
-  busy_lag_time_ = now;
-  busy_rate_ = std::max(member_rate * kBusyMemberRateShare, GetUnpacedRate() * kMinBusyRateShare);
-}
-
 bool WritePacer::IsNearlyEqual(uint64_t entry_count) const {
   if (last_cycle_.entry_count == 0) return false;
   const double cost_blocks =
@@ -122,9 +105,7 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
   // A member without a lag costs no rate that the flushers sustain, even after an inaccurate probe.
   double rate = LimitToFlushRate(std::numeric_limits<double>::infinity());
   if (now - kLoadPeriod >= lag_time_) rate *= kRefillRateShare;
-  if (busy_lag_time_ == now) {
-    rate = busy_rate_;
-  } else if (lag_time_ == now) {
+  if (lag_time_ == now) {
     // A probe without a limit would refill the quorum's queues, which may outlast a cycle.
     rate = is_probing_ ? LimitToFlushRate(GetProbedRate() / kPacedRateShare)
                        : unpaced_rate * kPacedRateShare;

@@ -13,10 +13,6 @@ namespace walbd {
 // One fact decides: the *unpaced rate*, which the quorum would sustain without that member. Writes
 // are paced to kPacedRateShare of it, and only for a member that reaches kMinMemberRateShare.
 //
-// A *busy member* lags because its store has more load than its peers', although it is as fast
-// (writer/member_rate.h). The volume's share of that store may be far below the unpaced rate, so
-// writes are then paced to that share, without probes.
-//
 // Each cycle ends with a probe that measures the unpaced rate. Cycles follow the wall clock, so
 // that all writers probe together: one that probed alone would take the capacity that the others
 // leave. Clocks that differ thus weaken the pacing, and cost the clients nothing.
@@ -42,8 +38,6 @@ class WritePacer {
 
   // A member lags at `now`.
   void RecordLag(bool is_nearly_equal, TimePoint now);
-  // That member's store is as fast as a peer's, and gives this volume `entries_per_second`.
-  void RecordBusyMemberLag(double entries_per_second, TimePoint now);
   // Whether entries need TryAdmit: a nearly equal member has lagged within a cycle, or journals
   // that the pacing has drained may still absorb a burst.
   bool IsActive(TimePoint now) const {
@@ -82,9 +76,6 @@ class WritePacer {
   bool is_probing_ = false;
   bool has_lagged_ = false;                // In this phase.
   TimePoint lag_time_ = TimePoint::min();  // The last one of a nearly equal member.
-  // The last time at which a busy member needed a rate of its own, and that rate.
-  TimePoint busy_lag_time_ = TimePoint::min();
-  double busy_rate_ = 0;
   TimePoint phase_end_time_;
   Sample last_cycle_;
   double flusher_load_ = 0;          // At the end of the last cycle.
