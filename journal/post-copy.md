@@ -36,6 +36,10 @@ QEMU forgets a back end's post-copy state at a disconnect, and sends a restarted
 
 The gateway can read that directory only if it has QEMU's user and group, and QEMU has no capabilities that it lacks. Otherwise it does not offer the feature, and QEMU refuses post-copy before the migration starts.
 
+QEMU 10 does not ask a gateway that is down. So for a QEMU whose descriptors are hidden, the gateway reads `/proc/PID/task/*/comm`, which needs no privilege. The page fault thread starts before the guest runs, and
+is joined after the last page. Its name is `postcopy/fault` in 6.2 and 7.0, `fault-default` in 7.2 to 9.0, and `mig/dst/fault` from 9.1. The names are only a fallback, because they are no stable interface, and
+[optional before 11.0](bugs/hidden_post_copy_uses_missing_page.md). A scan during which a thread exits can miss another one, so it is repeated. After eight such scans the gateway assumes post-copy until its next check.
+
 ## Not tried
 
 Huge pages, KVM, `postcopy-preempt`, and post-copy under libvirt with a vhost-user disk: an unprivileged QEMU 7.2 needs the host-wide `vm.unprivileged_userfaultfd`.

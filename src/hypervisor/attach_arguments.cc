@@ -20,6 +20,8 @@ namespace {
 constexpr int kQueueSize = 1024;
 // This release added `reconnect-ms` to sockets, and 10.2 removed `reconnect`.
 constexpr QemuVersion kReconnectMillisecondsVersion{9, 2};
+// From this release, threads always have names, and `debug-threads` is deprecated.
+constexpr QemuVersion kThreadNamesVersion{11, 0};
 // After this long without a connection, QEMU's NBD client fails the guest's requests.
 constexpr int kNbdReconnectDelaySeconds = 365 * 24 * 3600;
 
@@ -83,6 +85,11 @@ std::vector<std::string> MakeQemuArguments(const DiskAttachment& disk, uint64_t 
                                        ? MakeNbdArguments(disk)
                                        : MakeVhostUserArguments(disk, qemu_version);
   if (memory_bytes != 0) {
+    // A gateway that runs as another user detects post-copy by a thread's name. QEMU merges this
+    // option with any other -name.
+    if (qemu_version < kThreadNamesVersion) {
+      words.insert(words.begin(), {"-name", "debug-threads=on"});
+    }
     const uint64_t memory_mib = DivideRoundingUp(memory_bytes, kMiB);
     words.insert(words.begin(),
                  {"-m", fmt::format("{}M", memory_mib), "-object",

@@ -25,17 +25,24 @@ class PausedMigrationError(Exception):
     """The destination has stopped receiving pages."""
 
 
+class MissingPageError(Exception):
+    """A write has stored zeros in place of a page that had not arrived."""
+
+
+USES_MISSING_PAGE = pytest.mark.xfail(strict=True, raises=MissingPageError,
+                                      reason="journal/bugs/hidden_post_copy_uses_missing_page.md")
 MAY_PAUSE = pytest.mark.xfail(strict=False, raises=PausedMigrationError,
                               reason="journal/bugs/gateway_crash_pauses_post_copy.md")
 LOSES_GUEST = pytest.mark.xfail(strict=True, raises=LostGuestError,
                                 reason="journal/bugs/post_copy_switchover_loses_guest.md")
 
 
-def start_vms(hosts):
+def start_vms(hosts, destination_arguments=()):
     """Returns a source that has filled its memory, and a destination."""
     source = hosts.start_owner()
     source.fill_memory()
-    return source, hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
+    return source, hosts.start_vm("gateway1",
+                                  arguments=["-incoming", "defer", *destination_arguments])
 
 
 def enable_post_copy(source, destination):
@@ -92,6 +99,18 @@ def punch_hole(vm, address):
     path = next(path for path in Path(f"/proc/{vm.pid}/fd").iterdir()
                 if "memory-backend-memfd" in os.readlink(path))
     run_command("fallocate", "--punch-hole", "--offset", address, "--length", BLOCK_SIZE, path)
+
+
+def assert_read_into_hole_completes(destination):
+    """After the migration, a hole is not a missing page. Block 1 must contain "b"."""
+    punch_hole(destination, READ_BUFFER)
+    destination.wait_for(destination.submit_read_into(1, READ_BUFFER))
+    assert destination.read_character(READ_BUFFER) == "b"
+
+
+def kill_destination_gateway(cluster, destination):
+    cluster.kill("gateway1")
+    wait_until(lambda: not destination.is_connected(), "QEMU has disconnected")
 
 
 def test_destination_writes_during_post_copy(hosts, qemu_version):
@@ -182,8 +201,7 @@ def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, st
         elif step == "switch":
             start_post_copy_phase(source, destination)
         elif step == "kill":
-            cluster.kill("gateway1")
-            wait_until(lambda: not destination.is_connected(), "QEMU has disconnected")
+            kill_destination_gateway(cluster, destination)
         elif step == "start":
             cluster.start("gateway1")
             wait_until(destination.is_connected, "QEMU has reconnected")
@@ -202,10 +220,7 @@ def test_restarted_gateway_uses_no_missing_page(cluster, hosts, qemu_version, st
     assert not set(requests) & set(destination.list_completions())
     complete_post_copy(source, destination)
     assert_requests_used_arrived_pages(destination, requests)
-    # After the migration, a hole is not a missing page.
-    punch_hole(destination, READ_BUFFER)
-    destination.wait_for(destination.submit_read_into(1, READ_BUFFER))
-    assert destination.read_character(READ_BUFFER) == "b"
+    assert_read_into_hole_completes(destination)
 
 
 def restart_gateway_without_ptrace(cluster):
@@ -229,19 +244,42 @@ def test_qemu_that_proc_hides_refuses_post_copy(cluster, hosts, qemu_version):
 @on_vhost_user
 @on_qemu_10
 @pytest.mark.root
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/hidden_post_copy_uses_missing_page.md")
+@pytest.mark.parametrize("has_thread_names", [True, pytest.param(False, marks=USES_MISSING_PAGE)])
 def test_gateway_that_has_missed_a_hidden_post_copy_uses_no_missing_page(
-        cluster, hosts, qemu_version):
+        cluster, hosts, qemu_version, has_thread_names):
     restart_gateway_without_ptrace(cluster)
-    source, destination = start_vms(hosts)
-    cluster.kill("gateway1")
-    wait_until(lambda: not destination.is_connected(), "QEMU has disconnected")
+    source, destination = start_vms(
+        hosts, [] if has_thread_names else ["-name", "debug-threads=off"])
+    kill_destination_gateway(cluster, destination)
     enable_post_copy(source, destination)
     start_migration(hosts, source, destination)
     start_post_copy_phase(source, destination)
     cluster.start("gateway1")
-    request = destination.submit_write_from(0, WRITE_BUFFER)
-    destination.wait_for(request)
-    if hosts.read_block(0, "--live", "--gateway", "gateway1") != "U":
-        pytest.fail("the write has stored a missing page")
+    destination.write(1, "b")
+    requests = submit_requests_for_missing_pages(destination)
+    if not has_thread_names:
+        destination.wait_for(requests[0])
+        if hosts.read_block(2, "--live", "--gateway", "gateway1") != "U":
+            raise MissingPageError
+    else:
+        assert hosts.read_block(2, "--live", "--gateway", "gateway1") == "\0"
+        assert not set(requests) & set(destination.list_completions())
+    complete_post_copy(source, destination)
+    assert_requests_used_arrived_pages(destination, requests)
+    assert_read_into_hole_completes(destination)
+
+
+@on_vhost_user
+@on_qemu_10
+@pytest.mark.root
+def test_gateway_that_has_missed_a_hidden_pre_copy_serves_holes(cluster, hosts, qemu_version):
+    restart_gateway_without_ptrace(cluster)
+    source, destination = start_vms(hosts)
+    source.write(1, "b")
+    kill_destination_gateway(cluster, destination)
+    start_migration(hosts, source, destination)
+    source.execute("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
+    source.complete_migration(destination)
+    cluster.start("gateway1")
+    assert_read_into_hole_completes(destination)
+    destination.write(0, "c")

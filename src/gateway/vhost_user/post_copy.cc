@@ -9,16 +9,33 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "io/system_error.h"
 
 namespace walbd::vhost_user {
 namespace {
+
+// The names of QEMU's page fault thread, from the newest release to the oldest.
+constexpr std::array<std::string_view, 3> kFaultThreadNames{"mig/dst/fault", "fault-default",
+                                                            "postcopy/fault"};
+constexpr int kMaxThreadScanCount = 8;
+
+std::unexpected<Error> MakeProcError(std::error_code error, std::string_view subject,
+                                     uint32_t process_id) {
+  const bool is_hidden = error == std::errc::permission_denied ||
+                         error == std::errc::operation_not_permitted ||
+                         error == std::errc::no_such_file_or_directory;
+  return MakeError(is_hidden ? ErrorCode::kPermissionDenied : ErrorCode::kIo,
+                   "cannot read the {} of process {}: {}", subject, process_id, error.message());
+}
 
 // The file has a line "API:\tVERSION:FEATURES:IOCTLS" in hexadecimal. Returns 0 without one.
 uint64_t ReadUserfaultfdFeatures(const std::filesystem::path& fdinfo_path) {
@@ -31,6 +48,25 @@ uint64_t ReadUserfaultfdFeatures(const std::filesystem::path& fdinfo_path) {
     }
   }
   return 0;
+}
+
+// QEMU has a userfaultfd with UFFD_FEATURE_THREAD_ID from the switchover until the last page has
+// arrived. Those that it has from back ends lack the feature, and may stay open for good.
+Result<bool> HasPostCopyUserfaultfd(uint32_t process_id) {
+  const std::filesystem::path directory = fmt::format("/proc/{}", process_id);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "fd", error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const std::filesystem::path target = std::filesystem::read_symlink(entry->path(), error);
+    if (error && error != std::errc::no_such_file_or_directory) break;
+    if (target == "anon_inode:[userfaultfd]" &&
+        (ReadUserfaultfdFeatures(directory / "fdinfo" / entry->path().filename()) &
+         UFFD_FEATURE_THREAD_ID) != 0) {
+      return true;
+    }
+  }
+  if (!error) return false;
+  return MakeProcError(error, "file descriptors", process_id);
 }
 
 }  // namespace
@@ -59,28 +95,37 @@ bool ArePagesPresent(std::span<uint8_t> bytes) {
          0;
 }
 
-// QEMU has a userfaultfd with UFFD_FEATURE_THREAD_ID from the switchover until the last page has
-// arrived. Those that it has from back ends lack the feature, and may stay open for good.
-Result<bool> IsReceivingPostCopy(uint32_t process_id) {
-  const std::filesystem::path directory = fmt::format("/proc/{}", process_id);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory / "fd", error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    const std::filesystem::path target = std::filesystem::read_symlink(entry->path(), error);
-    if (error && error != std::errc::no_such_file_or_directory) break;
-    if (target == "anon_inode:[userfaultfd]" &&
-        (ReadUserfaultfdFeatures(directory / "fdinfo" / entry->path().filename()) &
-         UFFD_FEATURE_THREAD_ID) != 0) {
-      return true;
+Result<bool> HasPostCopyThread(uint32_t process_id) {
+  const std::filesystem::path directory = fmt::format("/proc/{}/task", process_id);
+  for (int attempt = 0; attempt < kMaxThreadScanCount; ++attempt) {
+    std::error_code error;
+    std::vector<std::filesystem::path> threads;
+    for (std::filesystem::directory_iterator entry(directory, error);
+         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      threads.push_back(entry->path());
     }
+    const uintmax_t link_count = error ? 0 : std::filesystem::hard_link_count(directory, error);
+    if (error) return MakeProcError(error, "threads", process_id);
+    // readdir can skip a thread while another one exits. The list is complete if it matches the
+    // link count, which is the thread count plus 2, and all of its threads still exist after that.
+    bool is_complete = link_count == threads.size() + 2;
+    for (const std::filesystem::path& thread : threads) {
+      std::ifstream file(thread / "comm");
+      std::string name;
+      if (!std::getline(file, name)) is_complete = false;
+      if (std::ranges::find(kFaultThreadNames, name) != kFaultThreadNames.end()) return true;
+    }
+    if (is_complete) return false;
   }
-  if (!error) return false;
-  const bool is_hidden = error == std::errc::permission_denied ||
-                         error == std::errc::operation_not_permitted ||
-                         error == std::errc::no_such_file_or_directory;
-  return MakeError(is_hidden ? ErrorCode::kPermissionDenied : ErrorCode::kIo,
-                   "cannot read the file descriptors of process {}: {}", process_id,
-                   error.message());
+  return true;
+}
+
+Result<bool> IsReceivingPostCopy(uint32_t process_id) {
+  Result<bool> has_userfaultfd = HasPostCopyUserfaultfd(process_id);
+  if (has_userfaultfd || has_userfaultfd.error().code != ErrorCode::kPermissionDenied) {
+    return has_userfaultfd;
+  }
+  return HasPostCopyThread(process_id);
 }
 
 Status CheckPostCopySupport(uint32_t process_id) {
@@ -91,8 +136,9 @@ Status CheckPostCopySupport(uint32_t process_id) {
   if (const Result<FileDescriptor> userfaultfd = OpenUserfaultfd(); !userfaultfd) {
     return std::unexpected(userfaultfd.error());
   }
-  const Result<bool> is_receiving = IsReceivingPostCopy(process_id);
-  return is_receiving ? Status() : std::unexpected(is_receiving.error());
+  // Thread names do not suffice, because they are optional.
+  const Result<bool> has_userfaultfd = HasPostCopyUserfaultfd(process_id);
+  return has_userfaultfd ? Status() : std::unexpected(has_userfaultfd.error());
 }
 
 }  // namespace walbd::vhost_user

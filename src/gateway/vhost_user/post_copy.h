@@ -25,12 +25,18 @@ Status RegisterPages(const FileDescriptor& userfaultfd, std::span<uint8_t> pages
 // Returns whether the registered range `bytes` has no hole.
 bool ArePagesPresent(std::span<uint8_t> bytes);
 
+// Returns whether a process has a thread with the name of QEMU's page fault thread, which runs from
+// the switchover until the last page has arrived. Any user can read thread names, but before 11.0
+// QEMU sets them only with `-name debug-threads=on`. Also returns true if threads start or exit
+// during every scan. Fails with kPermissionDenied if /proc does not show the process.
+Result<bool> HasPostCopyThread(uint32_t process_id);
+
 // Returns whether a QEMU process is receiving pages by post-copy. QEMU does not tell that to a
-// connection that begins after the switchover. Fails with kPermissionDenied if /proc does not show
-// the process's file descriptors.
+// connection that begins after the switchover. Falls back to HasPostCopyThread if /proc does not
+// show the process's file descriptors.
 Result<bool> IsReceivingPostCopy(uint32_t process_id);
 
-// Fails unless all of the above work on this host and for `process_id`.
+// Fails unless all of the above work on this host, and for `process_id` without the fallback.
 Status CheckPostCopySupport(uint32_t process_id);
 
 }  // namespace walbd::vhost_user

@@ -19,6 +19,13 @@ TEST(AttachArgumentsTest, PathIsEscapedForQemuAndTheShell) {
   EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(R"(,path=/a,,b '\''c'\''$d,reconnect=1' )"));
 }
 
+TEST(AttachArgumentsTest, MemoryArgumentsEnableThreadNamesBeforeQemu11) {
+  const DiskAttachment disk = MakeDisk(FrontEnd::kVhostUser, {.unix_path = "/a"});
+  EXPECT_THAT(FormatQemuArguments(disk, 1, {10, 2}), HasSubstr(" -name debug-threads=on "));
+  EXPECT_THAT(FormatQemuArguments(disk, 1, {11, 0}), testing::Not(HasSubstr("-name debug")));
+  EXPECT_THAT(FormatQemuArguments(disk, 0, {10, 2}), testing::Not(HasSubstr("-name debug")));
+}
+
 TEST(AttachArgumentsTest, ReconnectOptionSuitsTheQemuVersion) {
   const DiskAttachment disk = MakeDisk(FrontEnd::kVhostUser, {.unix_path = "/a"});
   for (const char* version : {"7.2.22 (Debian 1:7.2+dfsg)", "9.1"}) {

@@ -1,7 +1,11 @@
 // A device whose guest's pages are still arriving by post-copy.
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
+
+#include <latch>
+#include <thread>
 
 #include "gateway/vhost_user/post_copy.h"
 #include "tests/unit/gateway/vhost_user_device_fixture.h"
@@ -91,6 +95,25 @@ TEST_F(VhostUserPostCopyTest, HoleIsZerosAfterTheEnd) {
   ASSERT_TRUE(front_end.Call(RequestType::kPostCopyEnd, {}));
   RunUntil([&] { return !guest->GetCompletions().empty(); });
   EXPECT_EQ(*request.status, VIRTIO_BLK_S_OK);
+}
+
+TEST(PostCopyThreadTest, DetectsOnlyFaultThreadNames) {
+  std::latch exit_latch(1);
+  std::jthread thread([&] { exit_latch.wait(); });
+  for (const auto& [name, is_expected] : {std::pair{"mig/dst/fault", true},
+                                          {"fault-default", true},
+                                          {"postcopy/fault", true},
+                                          {"mig/dst/recv_0", false}}) {
+    EXPECT_EQ(::pthread_setname_np(thread.native_handle(), name), 0);
+    EXPECT_EQ(HasPostCopyThread(::getpid()).value_or(!is_expected), is_expected) << name;
+  }
+  exit_latch.count_down();
+}
+
+TEST(PostCopyThreadTest, FailsForProcessOutsideOfProc) {
+  const Result<bool> has_thread = HasPostCopyThread(0);
+  ASSERT_FALSE(has_thread);
+  EXPECT_EQ(has_thread.error().code, ErrorCode::kPermissionDenied);
 }
 
 }  // namespace
