@@ -49,3 +49,10 @@ def test_renewal_by_root_keeps_the_owner(cluster):
     shutil.chown(path, "nobody")
     cluster.run("cluster", "renew", "--dir", cluster.directory)
     assert path.owner() == "nobody"
+
+
+def test_new_authority_keeps_the_data_directory_of_etcd(cluster, directory):
+    (cluster.directory / "etcd0/etcd.yml").write_text("name: etcd0\ndata-dir: /srv/etcd data\n")
+    cluster.run("cluster", "init", "--dir", directory / "new", "--etcd",
+                f"127.0.0.1:{cluster.base_port}", "--replaces", cluster.directory)
+    assert "\ndata-dir: /srv/etcd data\n" in (directory / "new/etcd0/etcd.yml").read_text()

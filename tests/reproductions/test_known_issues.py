@@ -147,6 +147,7 @@ def test_readme_lists_no_fixed_bug():
 def test_table_lists_the_scripts_of_the_open_bugs():
     table_names = {name for name, _, _ in EXPECTED_FAILURES}
     paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
-    assert table_names | {SLOW_NODE_SCRIPT} == {f"{path.parent.name}/{path.stem}" for path in paths}
+    fixed_names = {SLOW_NODE_SCRIPT, "store/overcommit_full"}
+    assert table_names | fixed_names == {f"{path.parent.name}/{path.stem}" for path in paths}
     journal_text = "".join(read_open_bugs().values())
     assert table_names == set(re.findall(r"tests/reproductions/(\w+/\w+)\.py", journal_text))

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include <sstream>
 #include <utility>
 
 #include "cli/cluster/deferred_audit.h"
@@ -88,6 +89,20 @@ Status CheckAuthorityIsReplaceable(const Config& config) {
   return {};
 }
 
+// Returns the `data-dir` of an etcd member in the directory of `replaced`, or else `default_path`.
+std::string FindEtcdDataDirectory(const Config* replaced, const std::string& member_name,
+                                  std::string_view default_path) {
+  constexpr std::string_view kKey = "data-dir: ";
+  if (replaced == nullptr) return std::string(default_path);
+  const std::string text =
+      ReadTextFile(replaced->path.parent_path() / member_name / kEtcdConfigFileName).value_or("");
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kKey)) return line.substr(kKey.size());
+  }
+  return std::string(default_path);
+}
+
 // Only etcd has a revocation that was made without the cluster directory. It may be unreachable.
 void MergeRecordedCertificates(const Config& config, CertificateList& list) {
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
@@ -149,8 +164,10 @@ Result<uint64_t> CreateClusterDirectory(const ClusterDirectoryOptions& options,
     const std::string name = GetEtcdMemberName(index);
     status = issuer->Issue({Role::kEtcd, name, {members[index].host}}, validity, directory / name);
     if (status) {
-      status = CreatePrivateFile(directory / name / kEtcdConfigFileName,
-                                 FormatEtcdConfig(cluster_id, members, index, etcd_data_directory));
+      status = CreatePrivateFile(
+          directory / name / kEtcdConfigFileName,
+          FormatEtcdConfig(cluster_id, members, index,
+                           FindEtcdDataDirectory(replaced, name, etcd_data_directory)));
     }
   }
   if (!status) return std::unexpected(status.error());
