@@ -84,7 +84,7 @@ cost. A member that lacks the mark gives the entry up if the other copy's disk i
 An idle volume's last entry also holds up its store's flusher for that long.
 
 **So the commit mark waits 50 ms again**, and only the other two changes remain. Their gain alone was not measured. A wider window for a loss is the
-wrong price for packets that a volume with the mission's 750 writes/s never sends.
+wrong price for packets that a volume with the intended 750 writes/s never sends.
 
 ### The six segments of a quiet write
 

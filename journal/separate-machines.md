@@ -41,7 +41,7 @@ not measured again.
 - A new leading controller starts `node_down_timeout_seconds` again.
 - With 600 peers, one small message at a time is the worst case for a tunnelled network: a client that
   sends 17,000 writes/s to 48 nodes at depth 256 could not sustain 3,000 requests/s to 600. In the worst
-  machine the tunnel and the machine's own agent took 1.4 cores and the gateway 0.5.
+  machine the tunnel and the other system services took 1.4 cores and the gateway 0.5.
 
 ## An upgrade, and faults on confined gateways
 

@@ -7,7 +7,7 @@ because 600 nodes leave it no cores for a load. [`bench/phases`](benchmark-rows.
 ## 372 nodes at f941dda, before shards
 
 **This is 62% of the full size, because no more than 500 machines were available:** 372 nodes of one core, 124 hosts of two and
-three control machines. The ratios are the mission's: 24,800 volumes of 100 GiB, 200 replicas on each node, 200 volumes on each host.
+three control machines. The ratios are those of the intended fleet: 24,800 volumes of 100 GiB, 200 replicas on each node, 200 volumes on each host.
 
 - The machines are VMs whose processors differ by up to 1.4 times from the median. Their network is tunnelled in software on their
   own cores, with round trips of 2 ms or more, and they lose up to a third of their time to the hypervisor. So the run shows how walbd
