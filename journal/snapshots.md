@@ -162,7 +162,11 @@ from other work was 80 to 150, so the latencies are mostly that of the scheduler
 A profile of one node during the first overwrites shows no single cause: 14% of its time is in page faults, mostly for new pages of tmpfs, 8% in
 `SnapshotPreserver`, and 8% in `pread`, which includes the clients' reads. Nothing was changed for it.
 
-The cost for a volume without snapshots, whose target is 3% of the instructions, was not measured: the machine has no instruction counter.
+The cost for a volume without snapshots, whose target is 3% of the instructions, cannot be counted: the machine has no instruction counter. In a `perf` profile of the nodes and the gateway
+under random writes, 0.01% of the samples were in functions of snapshots or clones. Their inlined pointer tests do not show there.
+
+With `--quick`, `snapshot-reads` creates only eight snapshots, so its figures above may be for eight. With 256 it gave 0.92 on ten loaded cores, and 0.77 on an idle VM. A separate run by hand gave 1.13, and its profiles before
+and after the snapshots had 0% and 0.09% in those functions. The cause of the two lower ratios is not known.
 
 ## What remains
 
