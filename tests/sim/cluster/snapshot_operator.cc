@@ -66,7 +66,8 @@ Task<Result<SnapshotOperator::Snapshot*>> SnapshotOperator::Create(CheckedVolume
                record ? fmt::format("id {:016x}", record->id) : record.error().message);
   if (!record) co_return std::unexpected(record.error());
   simulation.CountEvent("client.snapshot_created");
-  const uint64_t block_count = std::min(record->size_bytes / kBlockSize, volume.block_count);
+  // It exceeds `volume.block_count` after a resize whose command has failed.
+  const uint64_t block_count = record->size_bytes / kBlockSize;
   co_return &snapshots_.emplace_back(
       &volume, record->id, SnapshotHistory(block_count, begin_time, volume.history.AdvanceTime()),
       recovery_count);
