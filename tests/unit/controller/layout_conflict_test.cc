@@ -1,5 +1,6 @@
 #include "controller/layout_conflict.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -98,6 +99,14 @@ TEST(LayoutConflictSnapshotTest, DeletionStandsOnlyIfAQuorumHasAcceptedIt) {
                                 .clone = {.cloned_snapshot_ids = {7}}};
   EXPECT_EQ(ResolveSettings(recorded, {}, /*lost_count=*/2), VolumeSettings());
   EXPECT_EQ(ResolveSettings(recorded, {}, /*lost_count=*/1), recorded);
+}
+
+// It is expected to fail: journal/bugs/deleted_snapshot_returns.md. The silent member had accepted
+// the deletion, and has since lost its disk.
+TEST(LayoutConflictSnapshotTest, DeletionOutlastsTheLossOfOneOfItsHolders) {
+  const VolumeSettings recorded{.snapshots = {.records = {{.id = 7, .name = "daily"}}}};
+  const VolumeSettings resolved = ResolveSettings(recorded, {}, /*lost_count=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(resolved.snapshots.HasId(7)), "HasId");
 }
 
 TEST(LayoutConflictGrantTest, AcceptedHandoverKeepsItsGrant) {
