@@ -24,8 +24,8 @@ ROOT_VOLUME_COUNT = len(ROOT_VOLUME_SIZES)
 MAX_VOLUME_COUNT = 5
 MAX_SNAPSHOT_COUNT = 4  # Of one volume.
 CHECK_INTERVAL_SECONDS = 60
-# already_exists, conflict, unavailable, timeout and no_space of docs/cli.md.
-RETRYABLE_EXIT_CODES = (5, 6, 7, 8, 9)
+# conflict, unavailable, timeout and no_space of docs/cli.md.
+RETRYABLE_EXIT_CODES = (6, 7, 8, 9)
 
 
 @dataclass(eq=False)
@@ -94,18 +94,9 @@ class SnapshotOperator:
             return self._delete_snapshot()
         volumes = random.sample(candidates, random.randint(1, len(candidates)))
         name = self._make_name("snapshot")
-
-        def delete_partial_group() -> bool:
-            """A creation is refused if only some of its volumes have the snapshot."""
-            if len({self._is_listed(volume.name, name) for volume in volumes}) > 1:
-                for volume in volumes:
-                    self._repeat_command("snapshot", "delete", volume.name, name, "--yes",
-                                         "--if-exists")
-            return False
-
         start_ns = time.monotonic_ns()
         self._repeat_command("snapshot", "create", *(volume.name for volume in volumes), name,
-                             "--if-not-exists", on_failure=delete_partial_group)
+                             "--if-not-exists")
         end_ns = time.monotonic_ns()
         for volume in volumes:
             volume.snapshots.append(Snapshot(name, volume.history, start_ns, end_ns))
