@@ -122,8 +122,9 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [The load generator](load-generator.md)
 - [The method of each benchmark row](benchmark-rows.md)
 
-## Earlier measurements
+## Measurements
 
+- [The runs of release 0.4](measurements/release-0.4.md)
 - [Development builds, release 0.1 and Ceph](measurements/development-builds.md)
 - [A fleet on one machine](measurements/fleet.md)
 - [Release 0.1 on 3 to 600 machines](measurements/scale-out.md)
