@@ -64,7 +64,9 @@ Status Device::HandleMessages() {
                        "{} messages wait behind one that has no reply yet", kMaxMessageCount);
     }
     messages_.push_back(std::move(**message));
+    const bool had_started_handshake = has_started_handshake_;
     status = HandleQueuedMessages();
+    if (has_started_handshake_ && !had_started_handshake) break;  // The caller may refuse it now.
   }
   if (status) UpdateQueues();
   return status;

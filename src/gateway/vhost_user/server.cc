@@ -119,7 +119,9 @@ class Server::Session {
 
   void HandleMessages() {
     watches_.clear();  // A message may close the back-end channel.
-    Status status = device_->HandleMessages();
+    // A refusal must precede the reply that has waited for the size, which ends the handshake.
+    Status status = AddDeviceAtHandshake();
+    if (status) status = device_->HandleMessages();
     if (status && device_->PollUnplug()) {
       attach_task_.CancelAll();
       attaches_while_stopped_ = false;
