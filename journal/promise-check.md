@@ -112,3 +112,14 @@ was reset, probably by the shell's job control. Four foreground runs passed.
 
 **Not covered.** libvirt, KVM, a non-root QEMU, separate hosts and network partitions, huge pages, several disks in one VM, read-only VMs,
 upgrades, and random faults on QEMU 7.2 with vhost-user in pre-copy. The random test was not run against a weakened gateway.
+
+## Other checks of release 0.4
+
+| Check | Commit | Result |
+|---|---|---|
+| 30,000 new seeds, 6001000 to 6030999, plain and with shards, snapshots, clones and read errors | 0dae8460 | Two failed. 6005074 was an error of the checker, which took the blocks of an unconfirmed resize for zeros. 6022025 is [an open bug](bugs/deleted_snapshot_returns.md) |
+| `test_overlapping_faults.py --soak-seconds 300` | da77f696 | Passed |
+| The fuzzer of guest tokens, catalog backups and inventories, 213,000 inputs | Before 3033d55b | No finding. The other fuzzers ran only for the suite's 20 s |
+| The package's executable outside the checkout: 200 volumes, 20,000 requests/s for 5 s | 27139412 | Every read was right |
+
+[One change of the vhost-user handshake](bugs/refusal_follows_handshake.md) came after the independent checks, the seeds and the soak.

@@ -53,7 +53,7 @@ The gains are computed from that log, and do not add up: the first moves process
 Only the second was measured: at a load average of 55 to 97, `known-issues` took 218 s and `shards` 116 s beside it, against 207 and 93 s in turn.
 
 The first run of that order on an idle machine, in a new clone with an empty compiler cache, took **21.5 minutes, against 20.4 before** and a target of 20. It used 481 minutes of processor time, or 15 minutes
-of 32 cores, and had more tests. `unit-real` with its build took 127 s, `cluster` 518, `known-issues` 188, `sanitize-real` 142 and `threads` 62.
+of 32 cores, and had more tests. `unit-real` with its build took 127 s, `cluster` 518, `known-issues` 188, `sanitize-real` 142 and `threads` 62. With a warm compiler cache, a new clone took 15.8 minutes.
 
 `quick` leaves out the tests of `tests/test_costs.cmake`. It took 415 s with `WALBD_CORES=10` on that machine, without a build: 213 s for CTest and 94 s for the black-box sample.
 
