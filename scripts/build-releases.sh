@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds build-0.3/walbd, the executable of the previous release, from this repository's history,
-# unless it exists. The upgrade tests in tests/cluster run it.
+# Builds build-0.3/walbd and build-0.4/walbd, the executables of earlier releases, from this
+# repository's history, unless they exist. The upgrade tests in tests/cluster run them.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/common.sh
@@ -21,3 +21,4 @@ build_release() {
 }
 
 build_release 0.3 cac8521
+build_release 0.4 ed6bdb55

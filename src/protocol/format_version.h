@@ -16,9 +16,11 @@ inline constexpr uint32_t kIntegrityFormatVersion = 3;
 // Adds required features, so that a later addition needs no new version, and the data and requests
 // that release 0.3 would misread or drop (docs/upgrading.md).
 inline constexpr uint32_t kFeatureFormatVersion = 4;
+// Adds the data and requests that release 0.4 would misread or drop (docs/disk-format.md).
+inline constexpr uint32_t kIdentityFormatVersion = 5;
 // The lowest at which a cluster runs and a store serves. Data of a lower one is converted first.
 inline constexpr uint32_t kMinRunningFormatVersion = kIntegrityFormatVersion;
 // The highest that this build supports.
-inline constexpr uint32_t kFormatVersion = kFeatureFormatVersion;
+inline constexpr uint32_t kFormatVersion = kIdentityFormatVersion;
 
 }  // namespace walbd

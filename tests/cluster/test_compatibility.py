@@ -18,7 +18,7 @@ from harness.volume import connect
 RECORDED_IDS = {"v2": (32406, "3d81b8947ff94a79"), "v3": (6728, "4d0370e78e5375f8"),
                 "v3-crashed": (25464, "56a894df7c487c18"),
                 "v3-stopped": (25675, "f584fee844c4aa4b"),
-                "v4": (16538, "2e82ce1116da6879")}
+                "v4": (16538, "2e82ce1116da6879"), "v4-released": (16262, "2fcd28badc68c82d")}
 
 
 def list_replica_ids(keys):
@@ -99,7 +99,7 @@ def test_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, ver
     cluster.start(*NODES)
     with connect_volume("data") as handle:
         check_blocks(handle.pread(handle.get_size(), 0), block_count, writes)
-    if version == "v4":
+    if version.startswith("v4"):
         check_records_of_version_4(cluster)
     if version != "v1":
         check_records_of_version_2(cluster, *RECORDED_IDS[version])

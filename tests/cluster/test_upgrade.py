@@ -1,4 +1,4 @@
-"""A cluster of the previous release is upgraded one process at a time. See docs/upgrading.md."""
+"""A cluster of an earlier release is upgraded one process at a time. See docs/upgrading.md."""
 
 import hashlib
 import random
@@ -10,7 +10,8 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB
 from harness.etcd import read_persistent_keys
-from harness.upgrade import FORMAT_VERSION, RELEASE_0_3, Upgrade, measure_longest_stall
+from harness.upgrade import (FORMAT_VERSION, RELEASE_0_3, RELEASE_0_4, Upgrade,
+                             measure_longest_stall)
 from harness.volume import connect
 
 NODES = ["node0", "node1", "node2"]
@@ -20,11 +21,11 @@ VOLUME_SIZE = 32 * MIB
 NEWER_DISK_FORMAT = f"newer disk format version {FORMAT_VERSION}"
 
 
-@pytest.fixture
-def upgrade(new_cluster):
-    if not RELEASE_0_3.executable.exists():
+@pytest.fixture(params=[RELEASE_0_3, RELEASE_0_4], ids=["from_0_3", "from_0_4"])
+def upgrade(request, new_cluster):
+    if not request.param.executable.exists():
         pytest.skip("needs scripts/build-releases.sh")
-    upgrade = Upgrade(new_cluster)
+    upgrade = Upgrade(new_cluster, request.param)
     with upgrade.use_old_release():
         new_cluster.configure(gateways=2, controllers=2)
         new_cluster.start_all()
@@ -159,7 +160,7 @@ def test_each_process_can_return_to_the_old_release_before_the_switch(upgrade, c
     for name in servers:
         upgrade.restart_new(name)
         wait_until_working([volume], [load])
-    upgrade.assert_held_back("gateway gateway1 runs release 0.3.0-dev")
+    upgrade.assert_held_back(f"gateway gateway1 runs release {upgrade.old_release.name}")
     for name in servers:
         cluster.kill(name)
         upgrade.start_old(name)

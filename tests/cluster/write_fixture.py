@@ -1,4 +1,4 @@
-"""Writes tests/fixtures/v4 with the executable under test. It is not part of the suite:
+"""Writes tests/fixtures/NAME with the executable under test. It is not part of the suite:
 
     /usr/bin/python3 -m pytest -s tests/cluster/write_fixture.py
 
@@ -20,8 +20,8 @@ from harness.scripted_vm import ScriptedVm, get_vm_arguments
 from harness.snapshots import get_uri
 from harness.volume import connect
 
-NAME = "v4"
-FIRST_PORT = 24981  # The stores of each fixture have their own ports.
+NAME = "v4-released"
+FIRST_PORT = 24978  # The stores of each fixture have their own ports.
 JOURNAL_SIZE = 8 * MIB  # For two shards.
 # These overwrites wrap a shard's journal many times, and compact its checkpoint log.
 OVERWRITE_COUNT = 200

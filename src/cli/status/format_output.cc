@@ -11,9 +11,15 @@ namespace {
 constexpr size_t kMaxListedProcessCount = 20;
 
 std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
-  if (status.cluster.format_version >= kFeatureFormatVersion) return {};
-  return {"VM migration with attachment records", "detection of a damaged last journal batch",
-          "detection of a restored catalog"};
+  std::vector<std::string> features;
+  if (status.cluster.format_version < kFeatureFormatVersion) {
+    features = {"VM migration with attachment records", "detection of a damaged last journal batch",
+                "detection of a restored catalog"};
+  }
+  if (status.cluster.format_version < kIdentityFormatVersion) {
+    features.emplace_back("the checks of snapshots, attachments and names that need version 5");
+  }
+  return features;
 }
 
 std::vector<std::string> ListPendingBlockers(const FormatStatus& status) {

@@ -1,4 +1,4 @@
-"""A local cluster that the previous release created, and whose processes run either release."""
+"""A local cluster that an earlier release created, and whose processes run either release."""
 
 import contextlib
 import dataclasses
@@ -21,7 +21,8 @@ class Release:
 
 
 RELEASE_0_3 = Release("0.3.0-dev", Path(__file__).parents[3] / "build-0.3" / "walbd", 3)
-FORMAT_VERSION = 4
+RELEASE_0_4 = Release("0.4.0", Path(__file__).parents[3] / "build-0.4" / "walbd", 4)
+FORMAT_VERSION = 5
 # A controller makes the switch after 10 s in which nothing has held it back.
 SWITCH_SECONDS = 13.0
 
