@@ -42,7 +42,7 @@ def test_change_of_settings_starts_no_epoch(cluster, volume):
 
     with connect(volume.get_uri()) as handle:
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
-        first_seq = wait_for_commit_seq(2)
+        first_seq = wait_for_commit_seq(3)  # The epochs of the attach and of the first write.
         for index in range(5):
             cluster.run("volume", "set", volume.name, "--iops", 1000 + index)
             handle.pwrite(b"b" * BLOCK_SIZE, 0)
