@@ -47,6 +47,11 @@ class CheckpointLog {
   bool CanStartRequestedCheckpoint() const {
     return full_checkpoint_position_ == root_position_ && root_position_ < min_root_position_;
   }
+  // Whether the log consists of one full checkpoint, whose compaction is durable.
+  bool HasOnlyFullCheckpoint() const {
+    return full_checkpoint_position_ == root_position_ &&
+           prepared_position_ == root_position_ + full_checkpoint_size_;
+  }
   // Whether the next checkpoint must be a full checkpoint.
   bool NeedsFullCheckpoint() const;
   // Starts the record of the next checkpoint. The caller appends the ReplicaCheckpoints.

@@ -25,7 +25,7 @@ class DiskStore final : public Store {
         flusher_(core_) {}
 
   Task<Status> Boot();
-  // Follows Boot, and sets `split` unless the store cannot be split now. Fails with kNoSpace on a
+  // Replaces Boot, and sets `split` unless the store cannot be split now. Fails with kNoSpace on a
   // full file system. The store must be destroyed afterwards.
   Task<Status> PrepareSplit(std::optional<StoreSplit>& split);
   // Returns when `task` has finished or the store has failed.

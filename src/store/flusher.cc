@@ -118,6 +118,17 @@ Task<> Flusher::WriteFullCheckpoint() {
   }
 }
 
+Task<> Flusher::StopAtFullCheckpoint() {
+  do {
+    is_started_ = true;
+    check_timer_.Defer();
+    co_await WriteFullCheckpoint();
+    is_started_ = false;
+    while (tasks_.GetTaskCount() > 0 || checkpointer_.GetPendingCount() > 0)
+      co_await Sleep(core_.loop, kDrainPollInterval);
+  } while (!core_.checkpoints.HasOnlyFullCheckpoint());
+}
+
 bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
   if (replica.copy_requests.empty() || IsCopyBehindJournal(replica)) return false;
   const BlockCopyRequest& request = replica.copy_requests.front();

@@ -30,6 +30,8 @@ class Flusher {
   Task<> Drain();
   // Resumes when a full checkpoint that starts after the call, and its compaction, are durable.
   Task<> WriteFullCheckpoint();
+  // Like WriteFullCheckpoint, but that checkpoint is the last one: no round runs afterwards.
+  Task<> StopAtFullCheckpoint();
 
   // The time in rounds. Time with a reduced window counts in proportion to it.
   Duration GetBusyTime() const;

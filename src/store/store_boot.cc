@@ -44,8 +44,7 @@ Task<Result<std::optional<StoreSplit>>> BootForSplit(EventLoop& loop, Device& de
   auto store = std::make_unique<DiskStore>(
       loop, std::make_unique<DeviceHandle>(borrowed, operations), std::move(shared), 0);
   std::optional<StoreSplit> split;
-  Status status = co_await store->RunUntilFailure(store->Boot());
-  if (status) status = co_await store->RunUntilFailure(store->PrepareSplit(split));
+  Status status = co_await store->RunUntilFailure(store->PrepareSplit(split));
   store.reset();
   co_await operations.WaitUntilAtMost(0);
   // An unsynced write of that store must not become durable after the split.
@@ -190,12 +189,14 @@ std::optional<Superblock> DiskStore::PlanSplit() const {
 }
 
 Task<Status> DiskStore::PrepareSplit(std::optional<StoreSplit>& split) {
+  core_.is_open_for_split = true;
+  if (Status booted = co_await Boot(); !booted) co_return booted;
   TaskGroup timeout_task;
   timeout_task.Spawn(FailWhenOutOfSpace(kNoSpacePollInterval, "the file system is full"));
   co_await flusher_.Drain();
   std::optional<Superblock> superblock = PlanSplit();
   if (!superblock) co_return Status();
-  co_await flusher_.WriteFullCheckpoint();
+  co_await flusher_.StopAtFullCheckpoint();
   // This boot has served nothing, so the next one takes its number.
   JournalState state = core_.flushed_state;
   state.boot_count = boot_count_ - 1;

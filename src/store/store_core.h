@@ -49,6 +49,9 @@ struct StoreCore {
   const std::shared_ptr<SharedStore> shared;
   const uint32_t shard_index;
   const Superblock superblock;  // This shard's view.
+  // The store is open only for its split, which records the state at one instant. No background
+  // work may change that state.
+  bool is_open_for_split = false;
   StoreStatistics statistics;
   DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.

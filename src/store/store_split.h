@@ -21,8 +21,8 @@ struct StoreSplit {
 };
 
 // Encodes the state of `core` for the shards of `superblock`. The last checkpoint of `core` is
-// full, compacted and covers its whole journal. `state` is the journal's state, as the next
-// recovery is to find it.
+// full, compacted and covers its whole journal, and its flusher has stopped for good. `state` is
+// the journal's state, as the next recovery is to find it.
 Task<StoreSplit> EncodeSplit(StoreCore& core, Superblock superblock, JournalState state);
 
 // The store is not open. After a crash or an error it has either one shard or all of them.

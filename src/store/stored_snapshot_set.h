@@ -16,7 +16,7 @@ class StoredSnapshotSet final : public SnapshotSet {
 
   // The replica may have got its SnapshotState.
   void OnStateCreated() {
-    if (replica_.snapshots) merger_.Start();
+    if (replica_.snapshots && !core_.is_open_for_split) merger_.Start();
   }
 
   bool HasHadMarker() const override { return replica_.snapshots != nullptr; }

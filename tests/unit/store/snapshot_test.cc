@@ -126,6 +126,35 @@ TEST(SnapshotTest, P9PowerCutAtEveryOperationKeepsEachSnapshot) {
   }
 }
 
+// The split records the deltas at one instant, and a merge would free the extents that they name.
+TEST(SnapshotTest, P9SplitDuringAMergeKeepsTheOlderSnapshot) {
+  constexpr BlockRange kAllBlocks{0, 6 * kExtentBlocks};
+  for (uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    SnapshotHarness harness(kAllBlocks.count, {.seed = seed, .shard_count = 2, .is_split = false});
+    harness.Write(kAllBlocks, 10000);
+    harness.Mark(1);
+    for (uint64_t block = 0; block < kAllBlocks.count; block += 16) harness.Write({block, 15}, 1);
+    harness.Mark(2);
+    harness.Write(kAllBlocks, 30000);
+    harness.Settle();
+    harness.Delete(2);
+    harness.Kill();
+    bool has_split = false;
+    harness.simulation.SetEventObserver([&has_split](std::string_view name, uint64_t /*count*/) {
+      has_split |= name == "store.split";
+      EXPECT_TRUE(has_split || !name.starts_with("store.snapshot_merge")) << name;
+    });
+    harness.store_options.max_shard_count = 2;
+    harness.Restart();
+    harness.Settle();
+    harness.simulation.SetEventObserver(nullptr);
+    ASSERT_EQ(harness.GetShardCount(), 2U);
+    EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_merged"), 1U);
+    harness.Restart();
+    EXPECT_EQ(harness.ReadSnapshot(1, kAllBlocks), MakeTagRun(10000, kAllBlocks.count));
+  }
+}
+
 TEST(SnapshotTest, ChangesAreExactAndIncludeDiscardsOfData) {
   SnapshotHarness harness(kExtentBlocks);
   harness.Write({0, 20}, 100);
