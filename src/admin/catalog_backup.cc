@@ -10,6 +10,7 @@
 #include "metadata/format_status.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
+#include "metadata/transaction_size.h"
 
 namespace walbd {
 namespace {
@@ -94,11 +95,14 @@ Task<Status> AddMissingEntries(KeyValueStore& metadata, const CatalogBackup& bac
   if (!current) co_return std::unexpected(current.error());
   const std::vector<KeyValue> missing = ListMissingEntries(backup, current->entries);
   constexpr size_t kBatchSize = kMaxTransactionSize / 2;
-  for (size_t first = 0; first == 0 || first < missing.size(); first += kBatchSize) {
+  size_t index = 0;
+  do {
     Transaction transaction{.mutations = {{keys::kUnconfirmed, ""}}};
     size_t batch_volume_count = 0;
-    for (size_t index = first; index < std::min(first + kBatchSize, missing.size()); ++index) {
-      const KeyValue& entry = missing[index];
+    // The last entry may exceed the bound, but not etcd's.
+    while (index < missing.size() && transaction.comparisons.size() < kBatchSize &&
+           CountBytes(transaction) < kMaxTransactionBytes) {
+      const KeyValue& entry = missing[index++];
       transaction.comparisons.push_back({entry.key, 0});
       transaction.mutations.push_back({entry.key, entry.value});
       batch_volume_count += entry.key.starts_with(keys::kVolumePrefix) ? 1 : 0;
@@ -106,7 +110,7 @@ Task<Status> AddMissingEntries(KeyValueStore& metadata, const CatalogBackup& bac
     const Result<Revision> revision = co_await metadata.Commit(std::move(transaction));
     if (!revision) co_return std::unexpected(revision.error());
     volume_count += batch_volume_count;
-  }
+  } while (index < missing.size());
   co_return Status();
 }
 

@@ -15,7 +15,8 @@ void MarkUnavailable(VolumeStatus& volume, const std::string& problem) {
 }
 
 void CheckRollback(VolumeStatus& volume) {
-  if (volume.record.layout.settings.rollback)
+  // A running import is the volume's client, although its layout has a rollback.
+  if (volume.record.layout.settings.rollback && volume.owner_name != kImportOwnerName)
     MarkUnavailable(volume, "it is being rolled back, and admits no client until that ends");
 }
 

@@ -8,6 +8,9 @@
 
 namespace walbd {
 
+// The owner name of the session of an incremental import.
+inline constexpr const char* kImportOwnerName = "walbd volume import";
+
 // `volumes` are those of the catalog, in ascending order of name.
 void AddDependentHealth(std::span<VolumeStatus> volumes);
 // The same for one volume. It inspects the ancestors.

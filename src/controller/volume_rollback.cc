@@ -42,6 +42,7 @@ class RollbackSession {
                                 .owner_name = "volume rollback",
                                 .expects_writes = commits_version,
                                 .rollback_id = rollback.id,
+                                .ignores_ancestors = true,
                                 .on_attached = [this] { FinishRequest(Status()); },
                                 .on_stopped = [this](Error error) { Fail(std::move(error)); }})) {}
 

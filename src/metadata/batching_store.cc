@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "metadata/transaction_size.h"
+
 namespace walbd {
 namespace {
 
@@ -57,6 +59,7 @@ void BatchingStore::SendReads() {
 
 void BatchingStore::SendCommits() {
   Transaction merged;
+  size_t byte_count = 0;
   std::vector<PendingCommit> commits;
   absl::flat_hash_set<std::string> mutated_keys;
   const auto has_mutated_key = [&](const auto& element) {
@@ -66,12 +69,14 @@ void BatchingStore::SendCommits() {
   const auto can_merge = [&](const Transaction& next) {
     return merged.comparisons.size() + next.comparisons.size() <= kMaxTransactionSize &&
            merged.mutations.size() + next.mutations.size() <= kMaxTransactionSize &&
+           byte_count + CountBytes(next) <= kMaxTransactionBytes &&
            std::ranges::none_of(next.comparisons, has_mutated_key) &&
            std::ranges::none_of(next.mutations, has_mutated_key);
   };
   while (!commits_.empty() && (commits.empty() || can_merge(commits_.front().transaction))) {
     const Transaction& next = commits.emplace_back(std::move(commits_.front())).transaction;
     commits_.pop_front();
+    byte_count += CountBytes(next);
     std::ranges::copy(next.comparisons, std::back_inserter(merged.comparisons));
     std::ranges::copy(next.mutations, std::back_inserter(merged.mutations));
     for (const Mutation& mutation : next.mutations) mutated_keys.insert(mutation.key);

@@ -84,7 +84,7 @@ class ByteWriter final : public DirectWriter {
   ByteWriter(StoreClient& client, DirectWriterOptions options)
       : client_(client),
         ancestor_access_(options.ancestor_access),
-        ignores_ancestors_(options.rollback_id != 0),
+        ignores_ancestors_(options.ignores_ancestors),
         replicator_(client, ObserveLayout(std::move(options))),
         partial_writer_(replicator_, [this](BlockRange blocks, Callback<Result<BufferList>> done) {
           ReadBlocks(blocks, std::move(done));

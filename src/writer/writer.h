@@ -40,9 +40,10 @@ struct WriterOptions {
   uint64_t snapshot_id = 0;  // If not 0, the session reads that snapshot. See snapshot_volume.h.
   RetentionAccount* retention_account = nullptr;  // Optional. It outlives the writer.
   AncestorAccess ancestor_access;                 // For a clone.
-  // If it is not 0, a plain session is admitted during the Rollback with this id. It ignores a
-  // clone's ancestors, so its WriteZeroes makes blocks inherited again.
+  // If it is not 0, a plain session is admitted during the Rollback with this id.
   uint64_t rollback_id = 0;
+  // The session reads a clone's holes as zeros, and its WriteZeroes makes blocks inherited again.
+  bool ignores_ancestors = false;
 
   // Requests may be submitted from now on. Without a quorum the writer keeps trying, and neither
   // callback runs.

@@ -2,10 +2,12 @@
 
 import json
 import os
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.disks import attach_loop_device
 from harness.processes import assert_fails, run_command, start_child
 from harness.snapshots import VOLUME_SIZE, ModelVolume, get_uri, list_snapshots
 from harness.volume import connect
@@ -73,6 +75,64 @@ def test_chain_restores_each_snapshot_and_has_only_the_changes(cluster, model, d
     info = json.loads(cluster.run("volume", "info", "copy", "--json").stdout)
     assert info["snapshot_count"] == 4 and info["snapshot_allocated_bytes"] > 8 * MIB
     assert "Snapshots:   8, with" in cluster.run("status", check=False).stdout
+
+
+def test_files_of_release_0_4_are_imported(cluster):
+    for name in ("sunday.full", "monday.diff"):
+        import_file(cluster, Path(__file__).parents[1] / "fixtures" / "v4-backups" / name)
+    with connect(get_uri(cluster, "copy")) as handle:
+        assert handle.pread(MIB, 0) == (b"a" * BLOCK_SIZE + bytes(BLOCK_SIZE)
+                                        + b"b" * BLOCK_SIZE).ljust(MIB, b"\0")
+    assert list_names(cluster) == ["sunday", "monday"]
+
+
+def test_chain_may_reuse_a_snapshot_name(cluster, model, directory):
+    cluster.run("snapshot", "delete", "disk", "a", "--yes")
+    first_content = model.snapshots["a"]
+    model.create_snapshot("a")
+    model.create_snapshot("d")
+    export(cluster, directory / "a.diff", "a", "--since", "c")
+    export(cluster, directory / "d.diff", "d", "--since", "a")
+    for name in ("a.full", "b.diff", "c.diff"):
+        import_file(cluster, directory / name)
+    note = import_file(cluster, directory / "a.diff").stderr
+    assert_fails(import_file(cluster, directory / "a.diff", check=False), "already has")
+    import_file(cluster, directory / "d.diff")
+    new_name = list_names(cluster)[3]
+    assert f"is named {new_name}" in note and read_copy(cluster) == model.snapshots["d"]
+    assert read_copy(cluster, "--snapshot", "a") == first_content
+    assert read_copy(cluster, "--snapshot", new_name) == model.snapshots["a"]
+
+
+@pytest.mark.root
+def test_files_are_imported_from_a_larger_device(cluster, model, directory):
+    with attach_loop_device(directory / "device.img", 2 * VOLUME_SIZE) as device:
+        with open(device, "wb") as file:
+            file.write((directory / "a.full").read_bytes() + (directory / "b.diff").read_bytes())
+        assert_fails(import_file(cluster, device, check=False), "continues after its end")
+        for name, option in (("a", "--incremental"), ("b", "--since=a")):
+            with open(device, "wb") as file:
+                file.write(b"x" * VOLUME_SIZE)
+            export(cluster, device, name, option, "--overwrite")
+            import_file(cluster, device)
+    assert read_copy(cluster) == model.snapshots["b"]
+
+
+def test_running_import_is_no_problem_of_the_cluster(cluster, model, directory):
+    import_file(cluster, directory / "a.full")
+    content = (directory / "b.diff").read_bytes()
+    os.mkfifo(directory / "pipe")
+    command = start_child([cluster.executable, "--config", cluster.get_config_path(), "volume",
+                           "import", "copy", directory / "pipe", "--incremental"])
+    with open(directory / "pipe", "wb") as pipe:
+        pipe.write(content[:-100])
+        pipe.flush()
+        status = cluster.wait_until(
+            lambda: (status := cluster.get_status())["health"] == "ok" and status,
+            "the cluster is healthy during the import")
+        assert status["problems"] == [] and status["volumes"][0]["settings"]["rolling_back"]
+        pipe.write(content[-100:])
+    assert command.wait() == 0
 
 
 def test_wrong_base_is_refused_and_changes_nothing(cluster, model, directory):

@@ -28,6 +28,8 @@ enum class ProblemKind : uint8_t {
   kInterruptedRecovery,
   kResyncBlocked,
   kNoQuorum,
+  kAncestorUnavailable,
+  kRollingBack,
   kSingleCopy,
   kDiverged,
   kSharedNode,
@@ -65,6 +67,12 @@ constexpr std::array<ProblemText, std::to_underlying(ProblemKind::kBehind) + 1> 
      "resyncing node's log names the block. Bring back that node or its disk. To give up the "
      "block, overwrite or discard it. If the disk is lost, run `walbd volume force-recover NAME`."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
+    {"Clones whose parent cannot be read",
+     "Reads of inherited blocks wait. `walbd volume info NAME` names the ancestor. Bring back one "
+     "of its nodes, or its record with `walbd catalog rebuild`."},
+    {"Volumes in a rollback",
+     "They admit no client until it ends, and a controller finishes an interrupted one. If the "
+     "snapshot is lost, roll back to another, or run `walbd volume rollback NAME --abandon`."},
     {"Volumes with one current replica", "They are repaired first."},
     {"Diverged replicas",
      "They have acknowledged writes that the other replicas lack, and are not replaced. To keep "
@@ -98,6 +106,16 @@ struct Occurrences {
 };
 
 bool HasReplacement(const VolumeStatus& volume) { return volume.members.size() > kReplicaCount; }
+
+ProblemKind ClassifyUnavailableVolume(const VolumeStatus& volume) {
+  const VolumeSettings& settings = volume.record.layout.settings;
+  if (HasQuorum(volume, CanServe) && HasQuorum(volume, CanVoteUnderRecord) &&
+      HasVerifiedQuorum(volume, CanStartEpoch)) {
+    if (settings.rollback) return ProblemKind::kRollingBack;
+    if (settings.clone.HasParent()) return ProblemKind::kAncestorUnavailable;
+  }
+  return CanRegainQuorum(volume) ? ProblemKind::kNoQuorum : ProblemKind::kLostQuorum;
+}
 
 class Diagnoser {
  public:
@@ -163,7 +181,7 @@ class Diagnoser {
     if (volume.record.state == VolumeState::kRecovering) {
       Count(ProblemKind::kInterruptedRecovery, name);
     } else if (!is_available) {
-      Count(CanRegainQuorum(volume) ? ProblemKind::kNoQuorum : ProblemKind::kLostQuorum, name);
+      Count(ClassifyUnavailableVolume(volume), name);
     } else if (volume.current_replica_count <= 1) {
       Count(ProblemKind::kSingleCopy, name);
     }
@@ -195,7 +213,9 @@ class Diagnoser {
     if (IsFallingBehind(member)) return ProblemKind::kTooSlow;
     switch (member.is_write_only ? MemberCondition::kUnreachable : member.condition) {
       case MemberCondition::kCurrent:
-        if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;
+        if (!member.replica ||
+            member.replica->damaged_block_count + member.replica->damaged_snapshot_count == 0)
+          return std::nullopt;
         return ProblemKind::kDamaged;
       case MemberCondition::kBehind:
         return ProblemKind::kBehind;

@@ -136,10 +136,11 @@ Result<std::vector<BlockRun>> DifferenceReader::ReadRuns() {
   }
   if (position != frame->payload.size()) return MakeFormatError("has data of no block");
   if (!runs.empty()) return runs;
-  std::array<uint8_t, 1> excess{};
+  std::array<uint8_t, kDifferenceMagic.size()> excess{};
   const Result<size_t> excess_size = input_(excess);
   if (!excess_size) return std::unexpected(excess_size.error());
-  if (*excess_size != 0) return MakeFormatError("continues after its end");
+  if (may_be_padded_ ? std::ranges::equal(excess, kDifferenceMagic) : *excess_size != 0)
+    return MakeFormatError("continues after its end");
   return runs;
 }
 

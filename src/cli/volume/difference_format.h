@@ -77,7 +77,9 @@ class DifferenceReader {
   // Returns fewer bytes than its argument holds only at the end of the file.
   using Input = std::function<Result<size_t>(std::span<uint8_t>)>;
 
-  explicit DifferenceReader(Input input) : input_(std::move(input)) {}
+  // With `may_be_padded`, any bytes but another difference file may follow the last frame.
+  explicit DifferenceReader(Input input, bool may_be_padded = false)
+      : input_(std::move(input)), may_be_padded_(may_be_padded) {}
 
   Result<DifferenceHeader> ReadHeader();
   // Returns ascending runs within the snapshot's size. It returns none at the end of the file.
@@ -94,6 +96,7 @@ class DifferenceReader {
   std::unexpected<Error> MakeFormatError(std::string_view problem) const;
 
   Input input_;
+  bool may_be_padded_;
   Hash128 last_checksum_;
   uint64_t offset_ = 0;
   uint64_t next_block_ = 0;

@@ -1,6 +1,7 @@
 #include "cli/volume/difference_import.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@
 #include "cli/volume/snapshot_export.h"
 #include "cli/volume/volume_session.h"
 #include "config/files.h"
+#include "controller/clone_health.h"
 #include "controller/placement.h"
 #include "controller/settings_update.h"
 #include "controller/volume_rollback.h"
@@ -57,6 +59,15 @@ const SnapshotRecord* FindByContent(const VolumeLayout& layout, const PortableSn
   return nullptr;
 }
 
+// A series of backups may reuse a name after the source has deleted its earlier holder.
+PortableSnapshot AssignUnusedName(const VolumeLayout& layout, PortableSnapshot snapshot) {
+  const SnapshotRecord* holder = layout.settings.snapshots.FindByName(snapshot.name);
+  if (holder == nullptr || holder->IsCreating()) return snapshot;
+  const std::string suffix = fmt::format("-{:016x}", snapshot.content_id);
+  snapshot.name = snapshot.name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+  return snapshot;
+}
+
 bool HasContent(const BufferList& buffers, const BlockRun& run) {
   size_t offset = 0;
   return std::ranges::all_of(buffers, [&](const Buffer& buffer) {
@@ -67,6 +78,12 @@ bool HasContent(const BufferList& buffers, const BlockRun& run) {
   });
 }
 
+bool IsDevice(const FileDescriptor& descriptor) {
+  struct stat attributes{};
+  return fstat(descriptor.Get(), &attributes) == 0 &&
+         (S_ISBLK(attributes.st_mode) || S_ISCHR(attributes.st_mode));
+}
+
 class DifferenceImporter {
  public:
   DifferenceImporter(ClusterClient& client, VolumeLayout layout, DifferenceFile& file)
@@ -75,7 +92,7 @@ class DifferenceImporter {
   Result<uint64_t> Run() {
     Status status = CheckVolume();
     if (status)
-      status = session_.Attach(layout_, "walbd volume import", /*is_read_only=*/true, rollback_id_);
+      status = session_.Attach(layout_, kImportOwnerName, /*is_read_only=*/true, rollback_id_);
     if (!status) return std::unexpected(status.error());
     const SnapshotRecord* known_base = FindByContent(layout_, base_);
     const Result<SnapshotRecord> base = known_base != nullptr ? *known_base : AdoptBase();
@@ -88,6 +105,10 @@ class DifferenceImporter {
     if (status) status = WriteBlocks();
     if (status) status = CreateCopy();
     if (!status) return std::unexpected(status.error());
+    if (const std::string& name = file_.GetHeader().snapshot.name; name != snapshot_.name) {
+      fmt::print(stderr, "note: volume {} has another snapshot {}, so the file's is named {}\n",
+                 layout_.name, name, snapshot_.name);
+    }
     return data_bytes_;
   }
 
@@ -99,18 +120,14 @@ class DifferenceImporter {
   }
 
   Status CheckVolume() const {
-    const SnapshotRecord* same_name = layout_.settings.snapshots.FindByName(snapshot_.name);
-    if (FindByContent(layout_, snapshot_) != nullptr ||
-        (same_name != nullptr && !same_name->IsCreating())) {
-      return MakeError(ErrorCode::kAlreadyExists, "volume {} already has a snapshot {}",
-                       layout_.name, snapshot_.name);
+    if (const SnapshotRecord* copy = FindByContent(layout_, snapshot_)) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "volume {} already has the file's snapshot, as {}", layout_.name,
+                       copy->name);
     }
-    if (layout_.size_bytes > snapshot_.size_bytes) return MakeBaseError("the volume is larger");
     if (layout_.settings.is_importing) return MakeBaseError("its import is incomplete");
     if (layout_.settings.is_read_only) return MakeBaseError("the volume is read-only");
     if (layout_.settings.handover) return MakeBaseError("the volume has an open handover");
-    if (!layout_.settings.clone.ancestors.empty())
-      return MakeBaseError("the volume is a clone; flatten it first");
     return {};
   }
 
@@ -261,7 +278,7 @@ class DifferenceImporter {
   ClusterClient& client_;
   VolumeLayout layout_;
   DifferenceFile& file_;
-  const PortableSnapshot& snapshot_ = file_.GetHeader().snapshot;
+  const PortableSnapshot snapshot_ = AssignUnusedName(layout_, file_.GetHeader().snapshot);
   const PortableSnapshot base_ = file_.GetHeader().base.value_or(PortableSnapshot());
   const uint64_t rollback_id_ = GenerateId(client_.GetLoop());
   uint64_t outstanding_count_ = 0;  // Of blocks.
@@ -273,9 +290,9 @@ class DifferenceImporter {
 
 DifferenceFile::DifferenceFile(std::string path, FileDescriptor descriptor)
     : descriptor_(std::move(descriptor)),
-      reader_([this, path = std::move(path)](std::span<uint8_t> output) {
-        return ReadFully(descriptor_, path, output);
-      }) {}
+      reader_([this, path = std::move(path)](
+                  std::span<uint8_t> output) { return ReadFully(descriptor_, path, output); },
+              /*may_be_padded=*/IsDevice(descriptor_)) {}
 
 Result<std::unique_ptr<DifferenceFile>> DifferenceFile::Open(const std::string& path) {
   FileDescriptor descriptor(path == kStandardStreamPath ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/access_policy.h"
+#include "metadata/transaction_size.h"
 
 namespace walbd {
 namespace {
@@ -228,6 +229,7 @@ Task<Result<RangePage>> MemoryKeyValueStore::ReadRange(RangeRequest request) {
 Task<Result<Revision>> MemoryKeyValueStore::Commit(Transaction transaction) {
   WALBD_CHECK(transaction.comparisons.size() <= kMaxTransactionSize);
   WALBD_CHECK(transaction.mutations.size() <= kMaxTransactionSize);
+  WALBD_CHECK(CountBytes(transaction) <= 1536 * kKiB);  // etcd's default --max-request-bytes.
   for (const Mutation& mutation : transaction.mutations) {
     WALBD_CHECK(MayWriteKey(role_, mutation.key));
   }

@@ -6,6 +6,7 @@
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
 #include "admin/replica_discard.h"
+#include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -305,6 +306,18 @@ TEST_P(CatalogEpochTest, BackupIsRestoredIntoAnEmptyEtcdAndBroughtUpToDate) {
   EXPECT_EQ(scenario_.ReadBlock(TryNbdAttach(), 0), write_id);
   Start({members_[1], members_[2]});
   EXPECT_TRUE(Run(DiscardKeptReplicas, Run(ListKeptReplicas, volume_.name).value()));
+}
+
+TEST_P(CatalogEpochTest, BackupOfLargeRecordsIsRestoredWithinTheRequestLimit) {
+  CatalogBackup backup = Run(CreateCatalogBackup).value();
+  const std::string value(26 * kKiB, 'x');
+  for (int index = 100; index < 300; ++index)
+    backup.entries.push_back({fmt::format("{}{}", keys::kProgressPrefix, index), value});
+  scenario_.GetControllers().front().Kill();
+  scenario_.GetMetadataServer().Clear();
+  EXPECT_EQ(Run(RestoreCatalogBackup, backup), 1);
+  for (const KeyValue& entry : backup.entries)
+    EXPECT_TRUE(scenario_.GetMetadataServer().GetEntries().contains(entry.key)) << entry.key;
 }
 
 TEST_P(CatalogEpochTest, EveryDamageToABackupIsRefused) {

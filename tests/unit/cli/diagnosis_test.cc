@@ -112,6 +112,25 @@ TEST(DiagnosisTest, LostQuorumComesFirstAndNamesTheCommand) {
   EXPECT_EQ(diagnosis.repair.waiting_count, 0);
 }
 
+TEST(DiagnosisTest, UnavailableVolumeWithAQuorumGetsItsOwnCause) {
+  ClusterStatus cluster;
+  AddVolume(cluster, "up", MemberCondition::kCurrent).record.layout.settings.rollback = {1, 2, 3};
+  AddVolume(cluster, "up", MemberCondition::kCurrent).record.layout.settings.clone.ancestors = {{}};
+  for (VolumeStatus& volume : cluster.volumes) volume.health = Health::kUnavailable;
+  EXPECT_THAT(DiagnoseCluster(cluster).problems,
+              ElementsAre(HasDescription("Clones whose parent cannot be read: 1 (vm2)"),
+                          HasDescription("Volumes in a rollback: 1 (vm1)")));
+}
+
+TEST(DiagnosisTest, DamagedSnapshotIsAProblem) {
+  ClusterStatus cluster;
+  VolumeStatus& volume = AddVolume(cluster, "worn", MemberCondition::kCurrent);
+  volume.members[0].replica = ReplicaStatus{.damaged_snapshot_count = 1};
+  volume.health = Health::kDegraded;
+  EXPECT_THAT(DiagnoseCluster(cluster).problems,
+              ElementsAre(HasDescription("Replicas with damaged blocks: 1 (on worn)")));
+}
+
 TEST(DiagnosisTest, LostRackOfALargeClusterFitsOnOneScreen) {
   ClusterStatus cluster;
   for (int index = 0; index < 600; ++index) {

@@ -49,6 +49,15 @@ TEST_F(BatchingStoreTest, MergesConcurrentCommits) {
   EXPECT_EQ(server_.GetRequestCount(), 10);
 }
 
+TEST_F(BatchingStoreTest, LargeValuesAreSplitBelowTheRequestLimit) {
+  std::vector<Transaction> transactions = MakeCreations(kMaxTransactionSize);
+  for (Transaction& transaction : transactions)
+    transaction.mutations[0].value = std::string(26 * kKiB, 'x');
+  for (const Result<Revision>& revision : CommitAll(transactions)) EXPECT_TRUE(revision);
+  EXPECT_EQ(server_.GetEntries().size(), kMaxTransactionSize);
+  EXPECT_EQ(server_.GetRequestCount(), 4);
+}
+
 TEST_F(BatchingStoreTest, AConflictFailsOnlyItsOwnTransaction) {
   ASSERT_TRUE(Await(store_.Commit(MakeCreation("1", "first"))));
   const std::vector<Result<Revision>> results = CommitAll(MakeCreations(3));
