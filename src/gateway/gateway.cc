@@ -302,6 +302,7 @@ class ThreadedGateway final : public Gateway {
   Task<> ReportVms(EventLoop& loop) {
     while (true) {
       PublishRecord();
+      if (!witness_file_->StorePendingWitnesses()) loop.CountEvent("gateway.witness_file_outdated");
       co_await Sleep(loop, kVmReportInterval);
     }
   }
@@ -322,15 +323,9 @@ class ThreadedGateway final : public Gateway {
   }
 
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
-    Result<std::unique_ptr<WitnessFile>> witness_file =
-        WitnessFile::Open(std::filesystem::path(options.state_directory) /
-                          fmt::format("commits-{:016x}-{}", cluster_id, options.name));
-    if (witness_file) {
-      witness_file_ = std::move(*witness_file);
-    } else {
-      spdlog::warn("after a restart, gateway {} cannot expose a disk that was rolled back: {}",
-                   options.name, witness_file.error().message);
-    }
+    witness_file_ =
+        std::make_unique<WitnessFile>(std::filesystem::path(options.state_directory) /
+                                      fmt::format("commits-{:016x}-{}", cluster_id, options.name));
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
     while (workers_.size() < count) {

@@ -1,16 +1,20 @@
 #include "gateway/witness_file.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstddef>
-#include <tuple>
+#include <fstream>
+#include <ranges>
+#include <utility>
 
 #include "base/checksum.h"
+#include "gateway/vhost_user/shared_mapping.h"
 #include "io/file_descriptor.h"
 #include "io/system_error.h"
 
@@ -35,17 +39,35 @@ struct WitnessFile::Record {
 };
 
 struct WitnessFile::SlotState {
+  // A crash during the copy leaves the other record, which covers every acknowledged write.
+  void StoreNewest() {
+    ++newest.write_number;
+    newest.checksum = newest.ComputeChecksum();
+    if (records != nullptr) records[newest.write_number % 2] = newest;
+  }
+
   uint64_t open_number = 0;
   size_t user_count = 0;
   uint64_t ended_session_id = 0;  // It changes only while the slot has no user.
-  std::mutex mutex;  // Guards `newest` and the slot's records, which two sessions may share.
+  std::mutex mutex;               // Guards the following, which two sessions may share.
   Record newest;
+  Record* records = nullptr;  // The slot's two, which are written alternately. Null until mapped.
+  bool has_write = false;     // Of this process.
+};
+
+struct WitnessFile::Segment {
+  static constexpr size_t kSize = 2 * kSegmentSlotCount * sizeof(Record);
+
+  std::array<SlotState, kSegmentSlotCount> slots;
+  // A file system that copies on write and is full, or that has shut down, fails a store even into
+  // allocated space. The mapping is then private memory.
+  std::atomic<bool> has_faulted = false;
+  std::unique_ptr<vhost_user::SharedMapping> mapping;
 };
 
 class WitnessFile::MappedSlot final : public Slot {
  public:
-  MappedSlot(WitnessFile& file, size_t index)
-      : file_(file), state_(file.slots_[index]), records_(file.records_ + 2 * index) {}
+  MappedSlot(WitnessFile& file, SlotState& state) : file_(file), state_(state) {}
   MappedSlot(const MappedSlot&) = delete;
   MappedSlot& operator=(const MappedSlot&) = delete;
   ~MappedSlot() override {
@@ -60,16 +82,14 @@ class WitnessFile::MappedSlot final : public Slot {
             {record.commits.begin(), record.commits.begin() + record.commit_count}};
   }
 
-  // A crash during the copy leaves the other record, which covers every acknowledged write.
   void Write(const CommitWitness& witness) override {
     const std::scoped_lock lock(state_.mutex);
     Record& record = state_.newest;
-    ++record.write_number;
     record.generation = witness.generation;
     record.commit_count = std::min(witness.commits.size(), record.commits.size());
     std::copy_n(witness.commits.begin(), record.commit_count, record.commits.begin());
-    record.checksum = record.ComputeChecksum();
-    records_[record.write_number % 2] = record;
+    state_.has_write = true;
+    state_.StoreNewest();
   }
 
   void SetSessionId(uint64_t session_id) override {
@@ -82,64 +102,130 @@ class WitnessFile::MappedSlot final : public Slot {
  private:
   WitnessFile& file_;
   SlotState& state_;
-  Record* records_;
 };
 
-Result<std::unique_ptr<WitnessFile>> WitnessFile::Open(const std::filesystem::path& path) {
-  constexpr size_t kFileSize = 2 * kSlotCount * sizeof(Record);
-  const auto make_error = [&path](int error_number) {
-    return MakeSystemError(error_number, fmt::format("cannot map '{}'", path.string()));
-  };
-  ::mkdir(path.parent_path().c_str(), S_IRWXU);  // The open reports a failure.
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.IsValid()) return make_error(errno);
-  // A store into a hole of a full file system would raise SIGBUS.
-  if (const int error = ::posix_fallocate(file.Get(), 0, kFileSize)) return make_error(error);
-  void* address = ::mmap(nullptr, kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0);
-  if (address == MAP_FAILED) return make_error(errno);
-  return std::unique_ptr<WitnessFile>(new WitnessFile(static_cast<Record*>(address)));
+WitnessFile::WitnessFile(std::filesystem::path path) : path_(std::move(path)) {
+  LoadSegments();
+  if (segments_.empty()) AddSegment();
+  std::ignore = StorePendingWitnesses();
 }
 
-WitnessFile::WitnessFile(Record* records) : records_(records), slots_(kSlotCount) {
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    Record& newest = slots_[index].newest;
-    for (const Record& record : {records_[2 * index], records_[2 * index + 1]}) {
-      if (record.IsValid() && record.write_number > newest.write_number) newest = record;
+WitnessFile::~WitnessFile() = default;
+
+void WitnessFile::LoadSegments() {
+  std::ifstream file(path_, std::ios::binary);
+  std::vector<Record> records(2 * kSegmentSlotCount);
+  while (file.read(reinterpret_cast<char*>(records.data()), Segment::kSize)) {
+    Segment& segment = *segments_.emplace_back(std::make_unique<Segment>());
+    for (size_t index = 0; index < kSegmentSlotCount; ++index) {
+      SlotState& slot = segment.slots[index];
+      for (const Record& record : {records[2 * index], records[2 * index + 1]}) {
+        if (record.IsValid() && record.write_number > slot.newest.write_number)
+          slot.newest = record;
+      }
+      if (slot.newest.write_number == 0) {
+        empty_slots_.push_back(&slot);
+        continue;
+      }
+      slot.open_number = slot.newest.open_number;
+      slot.ended_session_id = slot.newest.session_id;
+      open_count_ = std::max(open_count_, slot.open_number);
+      // A volume whose slot was taken, but never written, has a second slot.
+      SlotState*& known_slot =
+          slots_by_volume_id_.try_emplace(slot.newest.volume_id, &slot).first->second;
+      if (known_slot->open_number < slot.open_number) known_slot = &slot;
     }
-    if (newest.write_number == 0) continue;
-    slots_[index].open_number = newest.open_number;
-    slots_[index].ended_session_id = newest.session_id;
-    open_count_ = std::max(open_count_, newest.open_number);
-    // A volume whose slot was taken, but never written, has a second slot.
-    size_t& known_index = indexes_by_volume_id_.try_emplace(newest.volume_id, index).first->second;
-    if (slots_[known_index].open_number < newest.open_number) known_index = index;
   }
+  std::ranges::reverse(empty_slots_);
 }
 
-WitnessFile::~WitnessFile() { ::munmap(records_, 2 * kSlotCount * sizeof(Record)); }
+void WitnessFile::AddSegment() {
+  Segment& segment = *segments_.emplace_back(std::make_unique<Segment>());
+  for (SlotState& slot : segment.slots | std::views::reverse) empty_slots_.push_back(&slot);
+  std::ignore = MapSegment(segments_.size() - 1);  // StorePendingWitnesses retries and reports.
+}
+
+Status WitnessFile::MapSegment(size_t segment_index) {
+  Segment& segment = *segments_[segment_index];
+  const uint64_t offset = segment_index * Segment::kSize;
+  ::mkdir(path_.parent_path().c_str(), S_IRWXU);  // The open reports a failure.
+  const FileDescriptor file(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.IsValid()) return MakeSystemError(errno, "cannot open it");
+  if (const int error = ::posix_fallocate(file.Get(), static_cast<off_t>(offset), Segment::kSize))
+    return MakeSystemError(error, "cannot allocate its space");
+  auto mapping =
+      vhost_user::SharedMapping::Create(file, offset, Segment::kSize, segment.has_faulted);
+  if (!mapping) return std::unexpected(std::move(mapping.error()));
+  segment.has_faulted = false;
+  auto* records = reinterpret_cast<Record*>((*mapping)->GetBytes().data());
+  for (size_t index = 0; index < kSegmentSlotCount; ++index) {
+    SlotState& slot = segment.slots[index];
+    const std::scoped_lock lock(slot.mutex);
+    slot.records = records + 2 * index;
+    if (slot.has_write) slot.StoreNewest();
+  }
+  segment.mapping = std::move(*mapping);
+  if (segment.has_faulted) return MakeError(ErrorCode::kIo, "its file system refuses writes");
+  return {};
+}
+
+Status WitnessFile::StorePendingWitnesses() {
+  const std::scoped_lock lock(mutex_);
+  Status status;
+  for (size_t index = 0; status && index < segments_.size(); ++index) {
+    if (!segments_[index]->mapping || segments_[index]->has_faulted) status = MapSegment(index);
+  }
+  if (std::exchange(is_failing_, !status) == !status) return status;
+  if (status) {
+    spdlog::info("'{}' is up to date again", path_.string());
+  } else {
+    spdlog::warn(
+        "a restart of this gateway would forget the commits that expose a restored disk, "
+        "because '{}' is outdated: {}",
+        path_.string(), status.error().message);
+  }
+  return status;
+}
+
+WitnessFile::SlotState& WitnessFile::TakeSlot() {
+  if (empty_slots_.empty() && segments_.size() * kSegmentSlotCount >= kRetainedSlotCount) {
+    SlotState* oldest = nullptr;
+    for (const auto& segment : segments_) {
+      for (SlotState& slot : segment->slots) {
+        if (slot.user_count == 0 && (oldest == nullptr || slot.open_number < oldest->open_number))
+          oldest = &slot;
+      }
+    }
+    if (oldest != nullptr) {
+      if (!std::exchange(has_evicted_, true)) {
+        spdlog::warn("'{}' has the commits of {} volumes, and drops the least recently attached",
+                     path_.string(), slots_by_volume_id_.size());
+      }
+      const auto previous = slots_by_volume_id_.find(oldest->newest.volume_id);
+      if (previous != slots_by_volume_id_.end() && previous->second == oldest)
+        slots_by_volume_id_.erase(previous);
+      return *oldest;
+    }
+  }
+  if (empty_slots_.empty()) AddSegment();
+  SlotState& slot = *empty_slots_.back();
+  empty_slots_.pop_back();
+  return slot;
+}
 
 std::unique_ptr<WitnessStorage::Slot> WitnessFile::OpenSlot(uint64_t volume_id) {
   const std::scoped_lock lock(mutex_);
-  if (!indexes_by_volume_id_.contains(volume_id)) {
-    const auto oldest = std::ranges::min_element(slots_, {}, [](const SlotState& slot) {
-      return std::tuple(slot.user_count, slot.open_number);
-    });
-    if (oldest->user_count > 0) return nullptr;
-    const size_t index = oldest - slots_.begin();
-    const auto previous = indexes_by_volume_id_.find(oldest->newest.volume_id);
-    if (previous != indexes_by_volume_id_.end() && previous->second == index) {
-      indexes_by_volume_id_.erase(previous);
-    }
-    oldest->newest = {.volume_id = volume_id, .write_number = oldest->newest.write_number};
-    oldest->ended_session_id = 0;
-    indexes_by_volume_id_[volume_id] = index;
+  if (!slots_by_volume_id_.contains(volume_id)) {
+    SlotState& slot = TakeSlot();
+    slot.newest = {.volume_id = volume_id, .write_number = slot.newest.write_number};
+    slot.ended_session_id = 0;
+    slots_by_volume_id_[volume_id] = &slot;
   }
-  const size_t index = indexes_by_volume_id_[volume_id];
-  SlotState& slot = slots_[index];
+  SlotState& slot = *slots_by_volume_id_[volume_id];
   const std::scoped_lock slot_lock(slot.mutex);
   ++slot.user_count;
   slot.newest.open_number = slot.open_number = ++open_count_;
-  return std::make_unique<MappedSlot>(*this, index);
+  return std::make_unique<MappedSlot>(*this, slot);
 }
 
 }  // namespace walbd

@@ -15,31 +15,45 @@ namespace walbd {
 
 // A gateway's WitnessStorage: a mapped file that is never synced (docs/disk-format.md). After a
 // crash of the process it has every completed Write, and after a power cut what the kernel had
-// written back. A new volume takes the slot that was opened least recently.
+// written back. While the file system refuses writes, the witnesses are kept in memory.
+//
+// The file grows by segments. From kRetainedSlotCount slots on, a new volume takes the unused slot
+// that was opened least recently, if there is one.
 class WitnessFile final : public WitnessStorage {
  public:
-  static constexpr size_t kSlotCount = 4096;
+  static constexpr size_t kSegmentSlotCount = 4096;
+  static constexpr size_t kRetainedSlotCount = 16 * kSegmentSlotCount;
 
   // Creates the file and its directory if they are missing. A damaged slot counts as empty.
-  static Result<std::unique_ptr<WitnessFile>> Open(const std::filesystem::path& path);
+  explicit WitnessFile(std::filesystem::path path);
   WitnessFile(const WitnessFile&) = delete;
   WitnessFile& operator=(const WitnessFile&) = delete;
   ~WitnessFile() override;
 
   std::unique_ptr<Slot> OpenSlot(uint64_t volume_id) override;
+  // Stores the witnesses that are only in memory, and logs when that starts or stops failing. It is
+  // thread-safe.
+  Status StorePendingWitnesses();
 
  private:
   struct Record;
   struct SlotState;
+  struct Segment;
   class MappedSlot;
 
-  explicit WitnessFile(Record* records);
+  void LoadSegments();
+  void AddSegment();
+  Status MapSegment(size_t segment_index);
+  SlotState& TakeSlot();
 
-  Record* records_;   // Two for each slot, which are written alternately.
+  const std::filesystem::path path_;
   std::mutex mutex_;  // Guards the following, and each slot's `open_number` and `user_count`.
-  std::vector<SlotState> slots_;
-  absl::flat_hash_map<uint64_t, size_t> indexes_by_volume_id_;
+  std::vector<std::unique_ptr<Segment>> segments_;
+  std::vector<SlotState*> empty_slots_;  // The last is taken first.
+  absl::flat_hash_map<uint64_t, SlotState*> slots_by_volume_id_;
   uint64_t open_count_ = 0;
+  bool is_failing_ = false;
+  bool has_evicted_ = false;
 };
 
 }  // namespace walbd

@@ -16,12 +16,12 @@ class WitnessFileTest : public testing::Test {
 
   void Reopen() {
     file_.reset();
-    file_ = WitnessFile::Open(path_).value();
+    file_ = std::make_unique<WitnessFile>(path_);
   }
 
   const std::filesystem::path path_ =
       std::filesystem::path(testing::TempDir()) / fmt::format("witness-{}", ::getpid()) / "file";
-  std::unique_ptr<WitnessFile> file_ = WitnessFile::Open(path_).value();
+  std::unique_ptr<WitnessFile> file_ = std::make_unique<WitnessFile>(path_);
 };
 
 TEST_F(WitnessFileTest, LastWriteOfEachVolumeSurvivesARestart) {
@@ -57,20 +57,42 @@ TEST_F(WitnessFileTest, TornRecordYieldsThePreviousWitness) {
 TEST_F(WitnessFileTest, NewVolumeTakesTheLeastRecentlyOpenedSlotThatIsUnused) {
   const auto first_slot = file_->OpenSlot(1);
   first_slot->Write(MakeWitness(1));
-  for (uint64_t id = 2; id <= WitnessFile::kSlotCount; ++id) {
+  for (uint64_t id = 2; id <= WitnessFile::kRetainedSlotCount; ++id) {
     file_->OpenSlot(id)->Write(MakeWitness(id));
   }
-  EXPECT_EQ(file_->OpenSlot(WitnessFile::kSlotCount + 1)->Read(), CommitWitness());
+  EXPECT_EQ(file_->OpenSlot(WitnessFile::kRetainedSlotCount + 1)->Read(), CommitWitness());
   EXPECT_EQ(first_slot->Read(), MakeWitness(1));
   EXPECT_EQ(file_->OpenSlot(3)->Read(), MakeWitness(3));
   EXPECT_EQ(file_->OpenSlot(2)->Read(), CommitWitness());
 }
 
-TEST_F(WitnessFileTest, NoSlotIsOpenedWhileAllAreInUse) {
+TEST_F(WitnessFileTest, FileGrowsWhileAllSlotsAreInUse) {
+  constexpr uint64_t kVolumeCount = WitnessFile::kRetainedSlotCount + 1;
   std::vector<std::unique_ptr<WitnessStorage::Slot>> slots;
-  for (uint64_t id = 1; id <= WitnessFile::kSlotCount; ++id) slots.push_back(file_->OpenSlot(id));
-  EXPECT_EQ(file_->OpenSlot(WitnessFile::kSlotCount + 1), nullptr);
-  EXPECT_NE(file_->OpenSlot(1), nullptr);
+  for (uint64_t id = 1; id <= kVolumeCount; ++id)
+    slots.emplace_back(file_->OpenSlot(id))->Write(MakeWitness(id));
+  slots.clear();
+  Reopen();
+  for (uint64_t id = 1; id <= kVolumeCount; ++id)
+    ASSERT_EQ(file_->OpenSlot(id)->Read(), MakeWitness(id));
+}
+
+// A store beyond the end of a file raises SIGBUS, like one that the file system refuses.
+TEST_F(WitnessFileTest, WitnessesOutlastAFaultOfTheMapping) {
+  file_->OpenSlot(1)->Write(MakeWitness(1));
+  const std::filesystem::path other_path = path_.string() + ".old";
+  std::filesystem::rename(path_, other_path);
+  std::filesystem::resize_file(other_path, 0);
+  std::filesystem::create_directory(path_);
+  file_->OpenSlot(2)->Write(MakeWitness(2));
+  EXPECT_FALSE(file_->StorePendingWitnesses());
+  file_->OpenSlot(2)->Write(MakeWitness(3));
+
+  std::filesystem::remove(path_);
+  EXPECT_TRUE(file_->StorePendingWitnesses());
+  Reopen();
+  EXPECT_EQ(file_->OpenSlot(1)->Read(), MakeWitness(1));
+  EXPECT_EQ(file_->OpenSlot(2)->Read(), MakeWitness(3));
 }
 
 }  // namespace
