@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "controller/format_upgrader.h"
 #include "controller/repair_scheduler.h"
 #include "metadata/format_status.h"
+#include "metadata/keys.h"
 #include "metadata/registration.h"
 
 namespace walbd {
@@ -58,7 +61,10 @@ class ElectedController final : public Controller {
       if (!is_elected && !is_failing) spdlog::warn("election: {}", is_elected.error().message);
       is_failing = !is_elected;
       if (is_elected) *is_elected ? StartLeading() : StopLeading();
-      if (is_elected.value_or(false)) co_await PublishChangedDelays();
+      if (is_elected.value_or(false)) {
+        co_await PublishChangedOutages();
+        co_await ResignIfIsolated();
+      }
       co_await Sleep(loop_, kCampaignInterval);
     }
   }
@@ -75,9 +81,7 @@ class ElectedController final : public Controller {
   Task<Result<bool>> Campaign() {
     KeyValueStore& store = cluster_.metadata;
     if (const Status valid = options_.check_certificate(); !valid) {
-      StopLeading();
-      // If this fails, the lease expires.
-      if (lease_id_ != 0) std::ignore = co_await store.RevokeLease(std::exchange(lease_id_, 0));
+      co_await Resign();
       co_return std::unexpected(valid.error());
     }
     if (lease_id_ != 0) {
@@ -114,18 +118,41 @@ class ElectedController final : public Controller {
     const Result<Revision> revision = co_await store.Commit(std::move(transaction));
     if (!revision && IsTransient(revision.error())) co_return std::unexpected(revision.error());
     elected_revision_ = revision.value_or(0);
-    published_delays_.emplace();  // Those of an earlier lease end with it.
+    published_report_.reset();
     co_return revision.has_value();
   }
 
-  Task<> PublishChangedDelays() {
-    ReplacementDelays delays = scheduler_->GetReplacementDelays();
-    if (delays == published_delays_) co_return;
-    published_delays_.reset();
+  Task<> Resign() {
+    StopLeading();
+    if (lease_id_ == 0) co_return;
+    // If this fails, the lease expires.
+    std::ignore = co_await cluster_.metadata.RevokeLease(std::exchange(lease_id_, 0));
+  }
+
+  // The delay lets a standby win the election.
+  Task<> ResignIfIsolated() {
+    if (!scheduler_ || !scheduler_->IsIsolated()) co_return;
+    const Result<RangePage> live_keys =
+        co_await cluster_.metadata.ReadPrefix(keys::kLiveControllerPrefix);
+    const auto is_standby = [this](const KeyValue& entry) {
+      return entry.key != keys::kLiveControllerPrefix + options_.name;
+    };
+    if (!live_keys || std::ranges::none_of(live_keys->entries, is_standby)) co_return;
+    loop_.CountEvent("controller.resigned_when_isolated");
+    spdlog::warn("{} cannot reach most stores of running nodes, and yields to another controller",
+                 options_.name);
+    co_await Resign();
+    co_await Sleep(loop_, kLeaderTimeToLive);
+  }
+
+  Task<> PublishChangedOutages() {
+    std::optional<OutageReport> report = scheduler_->GetOutageReport();
+    if (!report || report == published_report_) co_return;
+    published_report_.reset();
     const Comparison leadership{leader_key_, elected_revision_};
     const Status published =
-        co_await PublishReplacementDelays(cluster_.metadata, delays, leadership, lease_id_);
-    if (published) published_delays_ = std::move(delays);
+        co_await PublishOutageReport(cluster_.metadata, *report, leadership, lease_id_);
+    if (published) published_report_ = std::move(report);
   }
 
   void StartLeading() {
@@ -152,7 +179,7 @@ class ElectedController final : public Controller {
   std::string leader_key_;
   Revision elected_revision_ = 0;
   Revision yielded_revision_ = 0;  // Of the key of another controller with the same name.
-  std::optional<ReplacementDelays> published_delays_;  // Absent while the outcome is unknown.
+  std::optional<OutageReport> published_report_;  // Absent while etcd's content is unknown.
   size_t etcd_alarm_count_ = 0;
   std::unique_ptr<RepairScheduler> scheduler_;
   Timer confirmation_timer_;

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "controller/flap_tracker.h"
+#include "controller/replacement_delays.h"
 
 namespace walbd {
 
@@ -16,8 +17,9 @@ bool IsMassFault(size_t affected_node_count, size_t node_count);
 // Times the outages of stores, and decides when one has lasted long enough to replace its replicas.
 //
 // When many nodes are down together, the likely cause is power or the network, and they will return
-// with their data. During such a mass outage the timeout is longer, and it starts again whenever a
-// node returns.
+// with their data. During such a mass outage the timeout is longer, and it starts again when a
+// store returns for the first time. A timeout that has expired stays so until its store answers or
+// enters a maintenance.
 class OutageTracker {
  public:
   static constexpr int kMassOutageTimeoutFactor = 6;
@@ -32,6 +34,13 @@ class OutageTracker {
   // on, and the number of nodes in the cluster.
   void Update(TimePoint now, const std::set<uint64_t>& down_store_ids, size_t down_node_count,
               size_t node_count);
+
+  // Records that a store has answered the survey of the next Update, at `now`.
+  void RecordAnswer(TimePoint now, uint64_t store_id);
+
+  // The next Update continues these timeouts of the previous leader, if their stores are down.
+  void Inherit(OutageAges ages) { inherited_ages_ = std::move(ages); }
+  OutageAges GetAges() const;
 
   // Starts the voter timeout of those of `store_ids` that are down again, as of the last Update.
   void RestartTimeouts(const std::set<uint64_t>& store_ids);
@@ -52,6 +61,7 @@ class OutageTracker {
   struct Outage {
     TimePoint start_time;
     TimePoint timeout_start_time;
+    bool has_timed_out = false;
   };
 
   Duration GetRemainingTime(TimePoint start_time, Duration timeout) const;
@@ -60,7 +70,8 @@ class OutageTracker {
   FlapTracker flaps_;
   TimePoint update_time_;
   std::map<uint64_t, Outage> outages_;
-  size_t down_node_count_ = 0;
+  OutageAges inherited_ages_;
+  std::set<uint64_t> returned_store_ids_;  // In the present mass outage.
   bool is_mass_outage_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "controller/assessment.h"
+#include "metadata/registration.h"
 
 namespace walbd {
 namespace {
@@ -19,7 +20,14 @@ constexpr size_t kMaxRunningRepairs = 1024;
 constexpr size_t kMaxRunningMoves = 256;
 constexpr Duration kRetryDelay = 3s;
 // Repairs that finish within this time share one pass over the queue.
-constexpr Duration kStartDelay = 5ms;
+constexpr Duration kMinStartDelay = 5ms;
+// A placement ranks every store, and only then is it known whether the best one has a free slot.
+constexpr size_t kMaxPlacementsPerPass = 64;
+// These are a multiple of the time that a pass takes, so that passes leave most of the event loop
+// to the surveys, the repairs and the lease.
+constexpr Duration kStartDelayPerQueuedRepair = 1us;
+constexpr Duration kStartDelayPerRankedStore = 200ns;
+constexpr Duration kIsolationTimeout = 2 * kLeaseTimeToLive;
 // Balancing starts when a store's reserved fraction differs from the mean by the first share of
 // that mean, and continues until all are within the second.
 constexpr double kStartTolerance = 0.05;
@@ -56,6 +64,16 @@ std::optional<LeaderSummary> RepairScheduler::GetSummary() const {
   return summary;
 }
 
+std::optional<OutageReport> RepairScheduler::GetOutageReport() const {
+  if (!summary_) return std::nullopt;
+  return OutageReport{replacement_delays_, outages_.GetAges()};
+}
+
+bool RepairScheduler::IsIsolated() const {
+  return summary_ && isolation_start_time_ &&
+         summary_->survey_time - *isolation_start_time_ >= kIsolationTimeout;
+}
+
 void RepairScheduler::OnNodesChanged() {
   epoch_keeper_.OnNodesChanged();
   DelayRebalancing();
@@ -72,6 +90,12 @@ void RepairScheduler::SurveyFrequently() {
 }
 
 Task<> RepairScheduler::RunSurveys() {
+  Result<OutageAges> ages = co_await ReadOutageAges(cluster_.metadata);
+  while (!ages) {
+    co_await Sleep(loop_, options_.survey_interval);
+    ages = co_await ReadOutageAges(cluster_.metadata);
+  }
+  outages_.Inherit(std::move(*ages));
   while (true) {
     while (!cache_.IsLoaded()) co_await interval_changed_.Wait();
     const TimePoint start_time = loop_.GetTime();
@@ -86,6 +110,7 @@ Task<> RepairScheduler::RunSurveys() {
       const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
       placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
+      TrackIsolation(survey);
       TrackFlaps(survey);
       TrackSlowNodes(survey);
       QueueWork(survey);
@@ -116,7 +141,11 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   std::set<uint64_t> maintained_store_ids;
   std::set<std::string> down_node_names;
   for (const auto& [store_id, location] : topology.GetStores()) {
-    if (location.node_mode.is_in_maintenance) maintained_store_ids.insert(store_id);
+    if (location.node_mode.is_in_maintenance) {
+      maintained_store_ids.insert(store_id);
+    } else if (survey.FindReply(store_id) != nullptr) {
+      outages_.RecordAnswer(loop_.GetTime(), store_id);
+    }
   }
   for (const auto& [name, record] : cache_.GetVolumes()) {
     for (const Member& member : record.layout.members) {
@@ -150,6 +179,20 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   if (!maintained_store_ids.empty() || next_timeout_time_ != TimePoint::max()) {
     DelayRebalancing();
   }
+}
+
+void RepairScheduler::TrackIsolation(const Survey& survey) {
+  size_t live_count = 0;
+  size_t silent_count = 0;
+  for (const auto& [store_id, reply] : survey.replies) {
+    const StoreLocation* location = cache_.GetTopology().FindStore(store_id);
+    if (location == nullptr || !location->is_node_live) continue;
+    ++live_count;
+    silent_count += reply || survey.write_only_replies.contains(store_id) ? 0 : 1;
+  }
+  if (2 * silent_count <= live_count) return isolation_start_time_.reset();
+  if (!isolation_start_time_) isolation_start_time_ = loop_.GetTime();
+  SurveyFrequently();
 }
 
 void RepairScheduler::TrackFlaps(const Survey& survey) {
@@ -217,6 +260,7 @@ void RepairScheduler::QueueWork(const Survey& survey) {
   MovePlanner planner(topology, placer_);
   past_failures_ = std::exchange(failures_, {});
   queue_.clear();
+  next_queue_index_ = 0;
   HealthSummary& health = summary_.emplace(LeaderSummary{.survey_time = loop_.GetTime()}).health;
   bool is_rebuilding = false;
   std::vector<const VolumeRecord*> active_records;
@@ -350,15 +394,36 @@ void RepairScheduler::Enqueue(QueuedRepair repair) {
   queue_.push_back(std::move(repair));
 }
 
+void RepairScheduler::ScheduleStart() {
+  const size_t ranked_count = pass_placement_count_ * cache_.GetTopology().GetStores().size();
+  start_timer_.StartOrKeepEarlier(
+      std::max(kMinStartDelay, kStartDelayPerQueuedRepair * std::ssize(queue_) +
+                                   kStartDelayPerRankedStore * static_cast<int64_t>(ranked_count)));
+}
+
+// A pass that has used up its placements is continued by the next one.
 void RepairScheduler::StartRepairs() {
   std::vector<QueuedRepair> queue = std::exchange(queue_, {});
-  for (QueuedRepair& repair : queue) {
-    if (!running_volume_names_.contains(repair.volume_name)) {
-      if (TryStartRepair(repair)) continue;
+  queue_.reserve(queue.size());
+  const size_t first_index = std::exchange(next_queue_index_, 0);
+  std::optional<size_t> next_index;
+  pass_placement_count_ = 0;
+  for (size_t index = 0; index < queue.size(); ++index) {
+    QueuedRepair& repair = queue[index];
+    if (index >= first_index && !running_volume_names_.contains(repair.volume_name)) {
+      if (!repair.placement || pass_placement_count_ < kMaxPlacementsPerPass) {
+        if (TryStartRepair(repair)) continue;
+      } else if (!next_index) {
+        next_index = queue_.size();
+      }
       StartLayoutUpdate(repair);
     }
     queue_.push_back(std::move(repair));
   }
+  if (!next_index) return;
+  loop_.CountEvent("controller.repair_pass_continued");
+  next_queue_index_ = *next_index;
+  ScheduleStart();
 }
 
 // A move that has a learner was admitted by an earlier leader, and copies in any case.
@@ -383,10 +448,12 @@ bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
     request.get_node_activity = [&](const std::string& name) -> uint32_t {
       return repair.is_move ? !has_free_slot(name) : repair_slots_.GetUsedCount(name);
     };
+    ++pass_placement_count_;
     const Result<std::vector<Member>> learners = placer_.PlaceReplicas(loop_, request);
     const StoreLocation* location =
         learners ? cache_.GetTopology().FindStore(learners->front().store.store_id) : nullptr;
     if (location != nullptr && !has_free_slot(location->node_name)) {
+      loop_.CountEvent("controller.repair_target_busy");
       placer_.ReleaseReplicas(*learners, request.size_bytes);
       return false;
     }
@@ -423,7 +490,8 @@ Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued, Repa
   const bool updates_layout_only = &slots == &layout_update_slots_;
   const Status status = co_await repair.Run(updates_layout_only);
   running_volume_names_.erase(queued.volume_name);
-  if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
+  next_queue_index_ = 0;
+  if (!queue_.empty()) ScheduleStart();
   // The next survey retries a failed update, and the full repair reports the cause.
   if (updates_layout_only) co_return;
   if (status) {

@@ -31,9 +31,11 @@ class RepairScheduler {
  public:
   RepairScheduler(ClusterAccess cluster, const ControllerOptions& options);
 
-  // Returns nothing until the first survey has ended.
+  // Both return nothing until the first survey has ended.
   std::optional<LeaderSummary> GetSummary() const;
-  const ReplacementDelays& GetReplacementDelays() const { return replacement_delays_; }
+  std::optional<OutageReport> GetOutageReport() const;
+  // Whether most stores of running nodes have not answered for longer than a dead node's lease.
+  bool IsIsolated() const;
 
  private:
   struct QueuedRepair {
@@ -64,6 +66,7 @@ class RepairScheduler {
   Duration GetSurveyInterval(size_t volumes_per_second) const;
   TimePoint GetNextSurveyTime(TimePoint last_start_time) const;
   void TrackOutages(const Survey& survey);
+  void TrackIsolation(const Survey& survey);
   void TrackFlaps(const Survey& survey);
   void TrackSlowNodes(const Survey& survey);
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
@@ -75,6 +78,7 @@ class RepairScheduler {
   void QueueMoves(MovePlanner& planner);
   void QueueMove(const PlannedMove& planned);
   void Enqueue(QueuedRepair repair);
+  void ScheduleStart();
   void StartRepairs();
   bool HasFreeSlot(const QueuedRepair& repair, const std::string& node_name) const;
   // Returns false if `repair` has to wait for a slot.
@@ -90,6 +94,7 @@ class RepairScheduler {
   TimePoint rebalance_time_;  // Until then, only drains move replicas.
   // When the next outage times out.
   TimePoint next_timeout_time_ = TimePoint::max();
+  std::optional<TimePoint> isolation_start_time_;
   bool is_rebalancing_ = false;
   size_t surveyed_volume_count_ = 0;
   // The first and the last survey of the latest period in which that count kept changing.
@@ -111,6 +116,8 @@ class RepairScheduler {
   MaintenanceTimer maintenance_timer_{cluster_.metadata};
   // Each volume at most once, and none that is running more than a layout update.
   std::vector<QueuedRepair> queue_;
+  size_t next_queue_index_ = 0;  // Of the next pass. It is 0 once a slot has become free.
+  size_t pass_placement_count_ = 0;
   std::set<std::string> running_volume_names_;
   std::set<uint64_t> adopting_volume_ids_;
   std::map<std::string, Failure> failures_;       // Of the volumes that still have work.

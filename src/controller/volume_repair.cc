@@ -22,9 +22,10 @@ constexpr Duration kProgressTimeout = 60s;
 
 // Changes whenever a repair advances. A client's writes do not count.
 std::vector<uint64_t> GetProgressIndicators(const VolumeStatus& volume) {
-  std::vector<uint64_t> indicators{volume.resync_remaining_blocks, volume.resync_total_blocks};
+  std::vector<uint64_t> indicators{volume.resync_total_blocks - volume.resync_remaining_blocks};
   for (const MemberStatus& member : volume.members) {
     indicators.push_back(std::to_underlying(member.condition));
+    if (member.replica) indicators.push_back(member.replica->resync_step_count);
     if (member.condition == MemberCondition::kBehind) {
       indicators.push_back(member.replica->last_position.seq);
     }

@@ -22,6 +22,8 @@ inline constexpr const char* kLeader = "/walbd/elected-controller";
 inline constexpr const char* kVersion1Leader = "/walbd/leader";
 // Lines of "NODE MINUTES", under the same lease. See controller/replacement_delays.h.
 inline constexpr const char* kReplacementDelays = "/walbd/replacement-delays";
+// Lines of "STORE_ID SECONDS", without a lease. See controller/replacement_delays.h.
+inline constexpr const char* kOutageAges = "/walbd/outages";
 // Empty, under the lease of a command that creates a volume in a nearly full cluster.
 inline constexpr const char* kCreationLock = "/walbd/creation-lock";
 

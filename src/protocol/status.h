@@ -150,6 +150,7 @@ struct ReplicaStatus {
   uint64_t snapshot_allocated_bytes = 0;
   uint64_t snapshot_reserved_bytes = 0;   // It includes `snapshot_allocated_bytes`.
   uint64_t recent_blocks_per_second = 0;  // Written and read by its writer, averaged over minutes.
+  uint64_t resync_step_count = 0;         // It rises in every phase of a resync that advances.
 
   // Whether it has a fault that it knows of by itself, and that its writer does not end.
   bool IsFaulty() const {
@@ -187,6 +188,7 @@ struct ReplicaStatus {
     visit(253, self.snapshot_allocated_bytes);
     visit(254, self.snapshot_reserved_bytes);
     visit(255, self.recent_blocks_per_second);
+    visit(200, self.resync_step_count);
   }
 };
 

@@ -27,7 +27,7 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       record_(record),
       progress_(progress),
       session_(core, std::move(source), quorum),
-      plan_(core, session_, record),
+      plan_(core, session_, record, progress),
       damaged_copy_(core, session_, repairer, record, progress) {}
 
 Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
@@ -84,7 +84,7 @@ Task<Status> BlockCopy::CopyBlocks() {
       Status status = co_await pending.front().result;
       co_await Sleep(core_.loop, Duration::zero());  // Lets the batch's task finish.
       if (!status) co_return status;
-      progress_.remaining_blocks -= pending.front().scanned_count;
+      progress_.RecordCopiedBlocks(pending.front().scanned_count);
       SaveCursor(pending.front().end_block);
       pending.pop_front();
       continue;

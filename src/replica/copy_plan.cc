@@ -50,6 +50,7 @@ Task<Result<bool>> CopyPlan::ListBlocksOfRange(uint64_t first_block, CopiedRange
     AddBlocksBelow(blocks_to_copy_, reply->blocks, range.end_block);
     is_incremental = is_incremental && reply->is_incremental;
     block = reply->blocks.end_block;
+    progress_.RecordStep();
   }
   // A new replica may hold the blocks of the one that seeded it, which no record of changes covers.
   const bool lists_own_blocks = !is_incremental || range.seq == 0;
@@ -57,6 +58,7 @@ Task<Result<bool>> CopyPlan::ListBlocksOfRange(uint64_t first_block, CopiedRange
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
     AddBlocksBelow(own_blocks_, list, range.end_block);
     block = list.end_block;
+    progress_.RecordStep();
   }
   co_return is_incremental;
 }
@@ -83,6 +85,7 @@ Task<Status> CopyPlan::DiscardHoles(uint64_t min_run_blocks) {
     const BlockList allocated = co_await core_.ListAllocatedBlocks(*block);
     co_await DiscardBlocks(MakeBlockSet(allocated) & *holes);
     block = FindNextBlock(*holes, allocated.end_block);
+    progress_.RecordStep();
   }
   blocks_to_copy_ -= *holes;
   co_return Status();
@@ -96,6 +99,7 @@ Task<Result<Roaring>> CopyPlan::FindSourceHoles(Roaring candidates) {
     if (!reply) co_return std::unexpected(reply.error());
     candidates -= MakeBlockSet(reply->blocks);
     block = FindNextBlock(candidates, reply->blocks.end_block);
+    progress_.RecordStep();
   }
   co_return std::move(candidates);
 }
@@ -110,6 +114,7 @@ Task<> CopyPlan::DiscardBlocks(Roaring blocks) {
     BlockData data;
     data.checksums.resize(CountBlocks(batch.ranges), kHoleChecksum);
     co_await session_.WriteBlocks(std::move(batch.ranges), std::move(data));
+    progress_.RecordStep();
   }
 }
 

@@ -12,8 +12,9 @@ namespace walbd {
 // Finds the blocks that one BlockCopy must transfer, from the cursor of its ResyncRecord on.
 class CopyPlan {
  public:
-  CopyPlan(ReplicaCore& core, CopySession& session, const ResyncRecord& record)
-      : core_(core), session_(session), record_(record) {}
+  CopyPlan(ReplicaCore& core, CopySession& session, const ResyncRecord& record,
+           CopyProgress& progress)
+      : core_(core), session_(session), record_(record), progress_(progress) {}
 
   Task<Status> ListBlocks();
   // Discards the source's holes in the runs of at least `min_run_blocks` blocks to copy, and
@@ -34,6 +35,7 @@ class CopyPlan {
   ReplicaCore& core_;
   CopySession& session_;
   const ResyncRecord& record_;
+  CopyProgress& progress_;
   Roaring blocks_to_copy_;
   Roaring own_blocks_;  // Empty if the source listed exactly what changed.
 };

@@ -2,33 +2,15 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <set>
-#include <string>
 #include <vector>
 
 #include "base/task.h"
+#include "replica/copy_progress.h"
 #include "replica/copy_sources.h"
 #include "replica/quorum_monitor.h"
 #include "replica/replica_core.h"
 
 namespace walbd {
-
-struct CopyProgress {
-  uint64_t total_blocks = 0;
-  uint64_t remaining_blocks = 0;
-  // A block that is damaged on the source, for which the copy waits for another voter, or for the
-  // end of a read error.
-  std::optional<uint64_t> unavailable_block;
-  std::set<std::string> logged_wait_reasons;
-  // Of the current attempt.
-  TimePoint start_time;
-  uint64_t initial_blocks = 0;
-
-  uint64_t GetBlocksPerSecond(TimePoint now) const {
-    return (initial_blocks - remaining_blocks) * 1000 / ((now - start_time) / 1ms + 1);
-  }
-};
 
 // The access of one BlockCopy to its peers and to its own store.
 class CopySession {

@@ -82,6 +82,7 @@ ReplicaStatus Replica::GetStatus() const {
     status.has_client_owner = claim->is_client;
     status.owner_name = claim->owner_name;
   }
+  status.resync_step_count = resyncer_.GetProgress().step_count;
   return status;
 }
 

@@ -129,6 +129,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
       break;
     }
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
+    progress_.RecordFailedAttempt();
     const bool lacks_space = result.error().code == ErrorCode::kNoSpace;
     if (lacks_space && !std::exchange(has_lacked_space, true)) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits for free space in the store",
@@ -141,7 +142,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   }
   quorum_.reset();
   co_await WaitUntilStable(end_position);
-  co_await snapshot_keeper_.GetImporter().RunResyncPhase();
+  co_await snapshot_keeper_.GetImporter().RunResyncPhase(progress_);
   core_.metadata.resync.reset();
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();

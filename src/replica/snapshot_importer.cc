@@ -21,7 +21,7 @@ constexpr Backoff kImportRetryDelay(100ms, 2s);
 
 }  // namespace
 
-Task<> SnapshotImporter::RunResyncPhase() {
+Task<> SnapshotImporter::RunResyncPhase(CopyProgress& progress) {
   if (!snapshots_.HasHadMarker() && !core_.has_peer_with_marker) co_return;
   Backoff retry_delay = kImportRetryDelay;
   if (!core_.metadata.resync->is_importing_snapshots) {
@@ -39,10 +39,11 @@ Task<> SnapshotImporter::RunResyncPhase() {
   }
   QuorumMonitor quorum(core_, [](uint64_t /*source_replica_id*/) {});
   while (true) {
-    const Status imported = co_await ImportIncompleteSnapshots(&quorum);
+    const Status imported = co_await ImportIncompleteSnapshots(&quorum, progress);
     while (core_.log.IsSuspect()) co_await core_.changed.Wait();  // It will be replaced.
     if (imported || imported.error().code == ErrorCode::kNotFound) break;
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, imported.error().message);
+    progress.RecordFailedAttempt();
     co_await Sleep(core_.loop, retry_delay.TakeDelay());
   }
 }
@@ -74,11 +75,15 @@ Task<Result<SnapshotList>> SnapshotImporter::FetchSourceList() {
   co_return list;
 }
 
-Task<Status> SnapshotImporter::ImportIncompleteSnapshots(const QuorumMonitor* quorum) {
+Task<Status> SnapshotImporter::ImportIncompleteSnapshots(const QuorumMonitor* quorum,
+                                                         CopyProgress& progress) {
   while (true) {
     const SnapshotSet::ImportToken token = snapshots_.GetImportToken();
     if (snapshots_.HasUnflushedMarker()) co_await core_.FlushLog();
-    Import import{.end_seq = token.min_source_seq + 1, .token = token, .quorum = quorum};
+    Import import{.end_seq = token.min_source_seq + 1,
+                  .token = token,
+                  .quorum = quorum,
+                  .progress = &progress};
     const std::vector<SnapshotInfo> list = snapshots_.ListSnapshots().snapshots;
     for (const SnapshotInfo& snapshot : list | std::views::reverse) {
       if (!snapshot.is_complete) {
@@ -143,6 +148,8 @@ Task<Status> SnapshotImporter::ImportFromPeer(Member source, Import import) {
     const Result<std::vector<BlockRange>> missing =
         co_await snapshots_.ListMissingBlocks(snapshot_id, page->blocks.ranges);
     if (!missing) co_return std::unexpected(missing.error());
+    import.progress->RecordStep();
+    import.progress->AddSnapshotBlocks(CountBlocks(*missing), core_.loop.GetTime());
     const std::vector<std::vector<BlockRange>> batches =
         SplitRanges(*missing, core_.context.GetBackground().GetBatchBlocks(BackgroundWork::kCopy));
     Status status;
@@ -150,6 +157,7 @@ Task<Status> SnapshotImporter::ImportFromPeer(Member source, Import import) {
       return ImportBatch(peers, import, batches[index], status);
     };
     co_await RunConcurrently(core_.loop, batches.size(), kMaxConcurrentImportBatches, import_batch);
+    import.progress->RemoveRemainingSnapshotBlocks();
     if (!status) co_return status;
   }
   const Status completed = co_await snapshots_.CompleteImport(snapshot_id, import.token);
@@ -174,6 +182,7 @@ Task<> SnapshotImporter::ImportBatch(std::vector<Member>& peers, const Import& i
   }
   keeper_.AddDamagedBlocks(snapshot_id, ranges, *data);
   const Status imported = co_await snapshots_.ImportBlocks(snapshot_id, ranges, *data);
+  if (imported) import.progress->RecordCopiedBlocks(CountBlocks(ranges));
   if (!imported) status = imported;
 }
 

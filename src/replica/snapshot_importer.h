@@ -5,6 +5,7 @@
 
 #include "protocol/snapshot_messages.h"
 #include "replica/block_data.h"
+#include "replica/copy_progress.h"
 #include "replica/quorum_monitor.h"
 #include "replica/replica_core.h"
 
@@ -20,10 +21,10 @@ class SnapshotImporter {
 
   // The last phase of a resync, after its log has reached the newest copied block. A replica that
   // ends its resync therefore has every snapshot that a peer can supply.
-  Task<> RunResyncPhase();
+  Task<> RunResyncPhase(CopyProgress& progress);
   // Returns kNotFound if the peers have no complete copy of a snapshot either, and another error if
   // a later attempt may succeed. The copy is urgent while `quorum`, which may be null, is lost.
-  Task<Status> ImportIncompleteSnapshots(const QuorumMonitor* quorum);
+  Task<Status> ImportIncompleteSnapshots(const QuorumMonitor* quorum, CopyProgress& progress);
 
  private:
   struct Import {
@@ -31,6 +32,7 @@ class SnapshotImporter {
     uint64_t end_seq = 0;  // See ListSnapshotChangesRequest.
     SnapshotSet::ImportToken token;
     const QuorumMonitor* quorum = nullptr;
+    CopyProgress* progress = nullptr;
   };
 
   Task<Result<ListSnapshotsReply>> FetchList(Member peer, uint64_t min_commit_seq);

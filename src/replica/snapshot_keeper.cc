@@ -75,7 +75,8 @@ Task<> SnapshotKeeper::RunRepairs() {
   for (uint64_t snapshot_id = 0;;) {
     co_await Sleep(core_.loop, retry_delay.TakeDelay());
     if (!CheckCanServeSnapshots()) continue;
-    const Status imported = co_await importer_.ImportIncompleteSnapshots(nullptr);
+    CopyProgress progress;
+    const Status imported = co_await importer_.ImportIncompleteSnapshots(nullptr, progress);
     if (!imported)
       spdlog::debug("volume {}: {}", core_.metadata.layout.name, imported.error().message);
     if (!damaged_blocks_.empty()) {

@@ -284,6 +284,14 @@ class Diagnoser {
 
   std::string DescribeReplacementDelay(const NameSet& node_names) const {
     if (cluster_.nodes.size() <= kReplicaCount) return "No other node can take them.";
+    const auto is_isolated_from_controller = [this](const NodeStatus& node) {
+      return cluster_.replacement_delays.contains(node.name) && !node.stores.empty() &&
+             std::ranges::all_of(node.stores, [](const StoreStatus& store) {
+               return store.statistics.has_value();
+             });
+    };
+    if (std::ranges::count_if(cluster_.nodes, is_isolated_from_controller) > 1)
+      return "The controller cannot reach nodes that answer this command; check its network.";
     std::optional<Duration> shortest_delay;
     for (const auto& [node_name, delay] : cluster_.replacement_delays) {
       if (!node_names.contains(node_name)) continue;

@@ -251,6 +251,71 @@ TEST_F(ControllerTest, MassOutageAndPartitionFromEtcdStartNoRepair) {
   EXPECT_TRUE(ListReplacements().empty());
 }
 
+TEST_F(ControllerTest, SuccessiveLeadersContinueTheTimeoutOfADownNode) {
+  AddNodes(3);
+  CreateMany(1);
+  AddNodes(1);
+  stores_[0].Stop();
+  const auto run_leader = [this](Duration duration) {
+    StartController({.node_down_timeout = 10min});
+    simulation_.RunFor(duration);
+    controller_.reset();
+  };
+  for (int index = 0; index < 3; ++index) run_leader(3min);
+  EXPECT_TRUE(ListReplacements().empty());
+  run_leader(90s);
+  EXPECT_EQ(ListReplacements().size(), 1);
+}
+
+TEST_F(ControllerTest, NewLeaderContinuesARebuildAtOnce) {
+  AddNodes(3);
+  CreateMany(2);
+  AddNodes(1);
+  stores_[0].Stop();
+  StartController({.node_down_timeout = 10min, .max_repairs_per_node = 1});
+  simulation_.RunFor(10min + 10s);
+  ASSERT_EQ(ListReplacements().size(), 1);
+  controller_.reset();
+  StartController({.node_down_timeout = 10min, .max_repairs_per_node = 2});
+  simulation_.RunFor(10s);
+  EXPECT_EQ(ListReplacements().size(), 2);
+}
+
+TEST_F(ControllerTest, LeaderThatReachesNoStoreYieldsOnlyToAStandby) {
+  AddNodes(3);
+  CreateMany(1);
+  AddNodes(1);
+  StartController({.name = "isolated", .node_down_timeout = 5s});
+  simulation_.GetNetwork().Partition("admin", "stores");
+  stores_[0].Stop();
+  simulation_.RunFor(60s);
+  EXPECT_EQ(simulation_.GetEventCount("controller.stopped_leading"), 0);
+
+  sim::Process& standby_loop = simulation_.CreateProcess("standby");
+  MemoryKeyValueStore standby_metadata(standby_loop, server_);
+  StoreClient standby_client(standby_loop, 1);
+  const auto standby = Controller::Start({standby_metadata, standby_client, layout_key_},
+                                         {.name = "standby", .node_down_timeout = 5s});
+  simulation_.RunFor(30s);
+  EXPECT_TRUE(standby->IsLeader());
+  EXPECT_EQ(ListReplacements().size(), 1);
+}
+
+// The one node that is left of a rack is the target of every repair.
+TEST_F(ControllerTest, PassOverRepairsWithBusyTargetsHasBoundedWork) {
+  AddNodes(12, 4, 100 * kTiB);
+  CreateMany(1000);
+  StartController({.node_down_timeout = 5s, .max_repairs_per_node = 2});
+  for (size_t index = 0; index < 3; ++index) stores_[index].Stop();
+  const auto count_attempts = [this] {
+    return simulation_.GetEventCount("controller.repair_target_busy");
+  };
+  ASSERT_TRUE(simulation_.RunUntil([&] { return count_attempts() > 0; }));
+  EXPECT_LE(count_attempts(), 64);
+  simulation_.RunFor(500ms);
+  EXPECT_GE(count_attempts(), 400);  // The later passes reach the rest of the queue.
+}
+
 TEST_F(ControllerTest, IdleCostDoesNotGrowWithTheVolumeCount) {
   AddNodes(6, 0, 100 * kTiB);
   StartController();

@@ -147,6 +147,15 @@ TEST_F(RedundancyTest, StalledLearnerIsReplacedOnAnotherStore) {
   EXPECT_NE(GetLearner().store, learner.store);
 }
 
+TEST_F(RedundancyTest, LearnerStaysWhileItsResyncTakesSteps) {
+  const Member learner = StartRepair(2);
+  for (int step = 0; step < 5; ++step) {
+    ++GetReplica(learner).status.resync_step_count;
+    simulation_.RunFor(40s);
+    ASSERT_EQ(GetLearner(), learner);
+  }
+}
+
 TEST_F(RedundancyTest, StalledLearnerStaysWithoutAnotherStore) {
   const Member learner = StartRepair(1);
   simulation_.RunFor(200s);

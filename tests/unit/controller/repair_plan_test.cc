@@ -328,17 +328,40 @@ TEST(OutageTracker, TimeoutRestartsWhenTheStoreAnswers) {
   EXPECT_FALSE(outages.HasTimedOut(2));
 }
 
-TEST(OutageTracker, MassOutageExtendsTheTimeoutAndARecoveryRestartsIt) {
-  const Duration long_timeout = OutageTracker::kMassOutageTimeoutFactor * kPlanTimeout;
+constexpr Duration kMassOutageTimeout = OutageTracker::kMassOutageTimeoutFactor * kPlanTimeout;
+
+TEST(OutageTracker, MassOutageExtendsTheTimeoutWhichThenStaysExpired) {
   OutageTracker outages(kPlanTimeout);
-  outages.Update(TimePoint(), {1}, 50, 100);
-  outages.Update(TimePoint(long_timeout - 1s), {1}, 50, 100);
+  outages.Update(TimePoint(), {1, 2}, 50, 100);
+  outages.Update(TimePoint(kMassOutageTimeout - 1s), {1, 2}, 50, 100);
   EXPECT_FALSE(outages.HasTimedOut(1));
-  outages.Update(TimePoint(long_timeout), {1}, 50, 100);
+  outages.Update(TimePoint(kMassOutageTimeout), {1, 2}, 50, 100);
   EXPECT_TRUE(outages.HasTimedOut(1));
-  outages.Update(TimePoint(long_timeout + 1s), {1}, 1, 100);
+  outages.RecordAnswer(TimePoint(kMassOutageTimeout + 1s), 2);
+  outages.Update(TimePoint(kMassOutageTimeout + 1s), {1}, 49, 100);
+  EXPECT_TRUE(outages.HasTimedOut(1));
+}
+
+TEST(OutageTracker, RecoveryFromAMassOutageRestartsTheTimeout) {
+  OutageTracker outages(kPlanTimeout);
+  outages.Update(TimePoint(), {1, 2}, 50, 100);
+  const TimePoint recovery_time(kMassOutageTimeout - 1s);
+  outages.RecordAnswer(recovery_time, 2);
+  outages.Update(recovery_time, {1}, 1, 100);
+  outages.Update(recovery_time + kPlanTimeout - 1s, {1}, 1, 100);
   EXPECT_FALSE(outages.HasTimedOut(1));
-  outages.Update(TimePoint(long_timeout + 1s + kPlanTimeout), {1}, 1, 100);
+  outages.Update(recovery_time + kPlanTimeout, {1}, 1, 100);
+  EXPECT_TRUE(outages.HasTimedOut(1));
+}
+
+TEST(OutageTracker, NeitherASecondReturnNorARebuiltNodeRestartsTheTimeout) {
+  OutageTracker outages(kPlanTimeout);
+  for (const TimePoint time : {TimePoint(), TimePoint(kPlanTimeout)}) {
+    outages.Update(time, {1, 2, 3}, 50, 100);
+    outages.RecordAnswer(time, 2);
+    outages.Update(time, {1, 3}, 49, 100);
+  }
+  outages.Update(TimePoint(kMassOutageTimeout), {1}, 48, 100);
   EXPECT_TRUE(outages.HasTimedOut(1));
 }
 
