@@ -45,15 +45,23 @@ TEST_P(RepairProgressTest, LongImportOfSnapshotsIsNoStall) {
 TEST(ResyncStepTest, EachListedPageIsAStep) {
   constexpr uint64_t kExtentCount = 300;  // Three pages.
   Scenario scenario(
-      1, {.volume_block_counts = {kExtentCount * kExtentBlocks},
-          .node = {.disk_size = 2 * kGiB, .replica = {.resync_bytes_per_second = 256 * kKiB}}});
+      1, {.node_count = 4,
+          .volume_block_counts = {kExtentCount * kExtentBlocks},
+          .node = {.disk_size = 2 * kGiB, .replica = {.resync_bytes_per_second = 256 * kKiB}},
+          .controller = {.node_down_timeout = 1s}});
   Client& client = scenario.Attach(kFirstGateway);
   for (uint64_t index = 0; index < kExtentCount; ++index)
     scenario.WriteBlock(client, index * kExtentBlocks);
-  scenario.GetNode(kC).Kill();
-  scenario.GetNode(kC).GetDisk().RestoreSnapshot({});
-  scenario.GetNode(kC).Start();
-  EXPECT_GE(scenario.WaitUntilResyncing(kC).resync_step_count, 3);
+  const auto get_members = [&] { return scenario.GetLayout(scenario.GetVolume()).members; };
+  scenario.GetMemberNode(get_members().front()).Kill();
+  scenario.WaitUntil("a learner is added", [&] { return get_members().size() > kReplicaCount; });
+  ReplicaStatus status;
+  const auto is_copying = [&] {
+    status = scenario.FetchMemberStatus(get_members().back()).value_or(ReplicaStatus());
+    return status.resync_total_blocks > 0;
+  };
+  ASSERT_TRUE(scenario.PollUntil(is_copying, 60s));
+  EXPECT_GE(status.resync_step_count, 3);
 }
 
 }  // namespace
