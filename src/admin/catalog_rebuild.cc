@@ -9,6 +9,7 @@
 #include "controller/assessment.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
+#include "controller/name_reservations.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
 #include "protocol/recovery_epoch.h"
@@ -72,7 +73,9 @@ class CatalogRebuilder {
     std::ranges::stable_sort(
         volumes_, {},
         [](const UnrecordedVolume& volume) -> const std::string& { return volume.layout.name; });
-    options_.volume_ids.empty() ? MarkNameConflicts() : AssignFreeNames();
+    const Result<bool> has_renames = co_await catalog_.HasFormatVersion(kFeatureFormatVersion);
+    if (!has_renames) co_return std::unexpected(has_renames.error());
+    options_.volume_ids.empty() ? MarkNameConflicts() : AssignFreeNames(*has_renames);
     if (!options_.is_dry_run) {
       const IndexedTask restore = [&](size_t index) { return Restore(volumes_[index]); };
       // One line, because a line for each volume could displace the log.
@@ -84,6 +87,11 @@ class CatalogRebuilder {
       co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
                                restore);
       co_await audit.RecordResult(Status());
+      const bool has_all_stores = ListSilentNodes(topology_, survey_).empty() ||
+                                  (options_.ignores_absent_stores && options_.volume_ids.empty());
+      const Status released = co_await UpdateNameReservations(
+          cluster_, ListStoredVolumes(topology_, survey_), has_all_stores);
+      if (!released) co_return std::unexpected(released.error());
     }
     co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_),
                             std::move(*confirmation)};
@@ -146,7 +154,7 @@ class CatalogRebuilder {
     volume.owner_name = status.owner_name.value_or("");
     // Only an operator can end a VM's record here, and that needs the volume's record. So the VM
     // counts only if the name's holder has no replica, and deleting that loses nothing.
-    if (status.owner_name ||
+    if (status.owner_name || !volume.layout.settings.clone.cloned_snapshot_ids.empty() ||
         (status.ownership.HasHolders() && (!taken_names_.contains(volume.layout.name) ||
                                            names_without_replicas_.contains(volume.layout.name)))) {
       used_volume_ids_.insert(volume.layout.volume_id);
@@ -191,8 +199,8 @@ class CatalogRebuilder {
     }
   }
 
-  // A gateway finds a client's volume by name, so a volume that is in use is never renamed.
-  void AssignFreeNames() {
+  // Clients and clones have recorded the name of a volume that is in use, so it is never renamed.
+  void AssignFreeNames(bool has_renames) {
     for (UnrecordedVolume& volume : volumes_) {
       if (used_volume_ids_.contains(volume.layout.volume_id) &&
           !taken_names_.insert(volume.layout.name).second) {
@@ -208,6 +216,7 @@ class CatalogRebuilder {
       const std::string suffix = fmt::format(".{:016x}", layout.volume_id);
       layout.name = layout.name.substr(0, kMaxNameLength - suffix.size()) + suffix;
       layout.AdvanceMembership();
+      if (has_renames) layout.rename_generation = layout.generation;
     }
   }
 

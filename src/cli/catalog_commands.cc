@@ -33,7 +33,7 @@ std::string DescribeOutcome(const UnrecordedVolume& volume) {
              "`volume force-recover` or `volume delete`";
     case RebuildOutcome::kNameConflict:
       return "another volume has its name; delete that one if it is outdated, or pass this id, "
-             "which renames this volume unless it is in use";
+             "which renames this volume unless it is in use or has been cloned";
     default:
       return volume.error;
   }

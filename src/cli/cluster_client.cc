@@ -214,6 +214,10 @@ Result<std::string> ClusterClient::GetVolumeUri(ExportName name, const std::stri
   if (!name.snapshot_name.empty()) {
     const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name.snapshot_name);
     if (!snapshot) return std::unexpected(snapshot.error());
+    // A client that reconnects must not get a later snapshot of that name.
+    const Result<bool> has_ids = loop_->RunTask(catalog.HasFormatVersion(kIdentityFormatVersion));
+    if (!has_ids) return std::unexpected(has_ids.error());
+    if (*has_ids) name.snapshot_id = snapshot->id;
   }
   const Result<GatewayRecord> gateway = FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());

@@ -33,6 +33,8 @@ struct ClusterAccess {
 // Catalog::UpdateVolume with a signed layout. Every volume record is written this way, and only the
 // returned layout may be sent to replicas. Fails with kInvalidArgument if they would refuse it.
 Task<Result<VolumeRecord>> CommitVolumeRecord(ClusterAccess cluster, VolumeRecord record);
+// The first half of CommitVolumeRecord, for the other functions of Catalog that write a record.
+Status SignVolumeRecord(ClusterAccess cluster, VolumeRecord& record);
 
 struct VolumeSpec {
   std::string name;

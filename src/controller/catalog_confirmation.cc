@@ -9,6 +9,7 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "controller/name_reservations.h"
 #include "controller/newer_layouts.h"
 #include "controller/record_check.h"
 #include "controller/tombstone_copies.h"
@@ -19,6 +20,8 @@ namespace walbd {
 namespace {
 
 constexpr size_t kMaxConcurrentWitnessReads = 64;
+constexpr size_t kMaxConcurrentRewrites = 64;
+constexpr int kMaxRewriteRounds = 4;
 constexpr size_t kMaxNamedAbsentNodes = 8;
 
 // Returns the epoch with the highest number that a report names. A gateway's report may be false,
@@ -56,17 +59,23 @@ class CatalogConfirmer {
 
   Task<Result<ConfirmationReport>> Run(bool ignores_absent_stores) {
     Status status = co_await CollectEvidence();
-    std::string absent_stores;
-    if (!ignores_absent_stores) {
-      absent_stores = DescribeAbsentStores(state_, node_names_, topology_, survey_);
+    std::string absent_stores = DescribeAbsentStores(state_, node_names_, topology_, survey_);
+    const bool has_every_store = absent_stores.empty();
+    if (ignores_absent_stores) absent_stores.clear();
+    has_all_evidence_ = absent_stores.empty();
+    if (status) status = co_await MergeTombstones();
+    if (status && report_.was_unconfirmed && has_every_store) {
+      status = co_await DropRecordsWithoutReplicas();
     }
-    if (status) status = co_await MergeTombstones(/*awaits_stores=*/!absent_stores.empty());
-    if (status && report_.was_unconfirmed) status = co_await RewriteOutdatedRecords();
+    if (status) status = co_await RewriteOutdatedRecords();
     if (!status) co_return std::unexpected(status.error());
     if (!report_.was_unconfirmed) co_return std::move(report_);
     report_.silent_node_names = ListSilentNodes(topology_, survey_);
     report_.absent_stores = std::move(absent_stores);
-    if (report_.absent_stores.empty()) status = co_await RemoveReports();
+    if (!has_all_evidence_) co_return std::move(report_);
+    status = co_await UpdateNameReservations(cluster_, ListStoredVolumes(topology_, survey_),
+                                             /*has_all_stores=*/true);
+    if (status) status = co_await RemoveReports();
     if (!status) co_return std::unexpected(status.error());
     co_return std::move(report_);
   }
@@ -137,7 +146,7 @@ class CatalogConfirmer {
     });
   }
 
-  Task<Status> MergeTombstones(bool awaits_stores) {
+  Task<Status> MergeTombstones() {
     const Result<std::map<uint64_t, Tombstone>> recorded = co_await catalog_.ListTombstones();
     if (!recorded) co_return std::unexpected(recorded.error());
     const Result<std::map<uint64_t, bool>> voided = co_await catalog_.ListVoidedTombstones();
@@ -146,7 +155,8 @@ class CatalogConfirmer {
       if (!volume.tombstone || recorded->contains(volume_id) || voided->contains(volume_id)) {
         continue;
       }
-      if (awaits_stores && volume.record != nullptr && HasSilentQuorum(volume.record->layout)) {
+      if (!has_all_evidence_ && volume.record != nullptr &&
+          HasSilentQuorum(volume.record->layout)) {
         continue;
       }
       const Status merged = co_await MergeTombstone(volume, *volume.tombstone);
@@ -175,24 +185,88 @@ class CatalogConfirmer {
     co_return Status();
   }
 
-  Task<Status> RewriteOutdatedRecords() {
-    std::vector<const VolumeRecord*> active_records;
+  // Stores keep only their latest tombstones. An earlier deletion shows as a record of which no
+  // store has a replica, although the stores of a quorum of its members are intact.
+  Task<Status> DropRecordsWithoutReplicas() {
+    for (auto& [volume_id, volume] : volumes_) {
+      const VolumeRecord* record = volume.record;
+      if (record == nullptr || record->state == VolumeState::kCreating ||
+          !volume.replicas.empty() || !record->layout.HasQuorum([&](size_t index) {
+            return survey_.FindReply(record->layout.members[index].store.store_id) != nullptr;
+          })) {
+        continue;
+      }
+      const Status dropped = co_await catalog_.DropRecord(*record);
+      if (!dropped) co_return dropped;
+      volume.record = nullptr;
+      cluster_.stores.GetLoop().CountEvent("controller.deletion_repeated");
+      spdlog::warn("volume {} (id {:016x}) is deleted again: no store has a replica of it",
+                   record->layout.name, volume_id);
+      report_.deleted_volume_ids.push_back(volume_id);
+    }
+    co_return Status();
+  }
+
+  uint64_t GetGeneration(const Member& source) const {
+    return survey_.FindReplica(source.store.store_id, source.replica_id)->generation;
+  }
+
+  // Returns, by volume id, the replica with the newest layout among those ahead of their record.
+  std::map<uint64_t, Member> FindNewerSources() const {
+    std::map<uint64_t, Member> sources;
+    const auto add_source = [&](uint64_t volume_id, const Member& source) {
+      Member& newest = sources.try_emplace(volume_id, source).first->second;
+      if (GetGeneration(source) > GetGeneration(newest)) newest = source;
+    };
+    std::vector<const VolumeRecord*> records;
     std::vector<const VolumeRecord*> unavailable_records;
     for (const auto& [volume_id, volume] : volumes_) {
-      if (volume.record == nullptr || volume.record->state != VolumeState::kActive) continue;
-      active_records.push_back(volume.record);
+      if (volume.record == nullptr) continue;
+      const VolumeLayout& layout = volume.record->layout;
+      records.push_back(volume.record);
       if (AssessVolume(*volume.record, topology_, survey_).health == Health::kUnavailable) {
         unavailable_records.push_back(volume.record);
       }
+      for (const Member& member : layout.members) {
+        const ReplicaStatus* replica =
+            survey_.FindReplica(member.store.store_id, member.replica_id);
+        if (replica != nullptr && replica->generation > layout.generation) {
+          add_source(volume_id, topology_.ResolveAddress(member));
+        }
+      }
     }
-    const std::vector<NewerLayout> layouts =
-        FindNewerLayouts(active_records, unavailable_records, topology_, survey_);
-    for (const NewerLayout& newer : layouts) {
-      Result<VolumeRecord> record =
-          co_await FetchNewerRecord(cluster_, *newer.record, newer.source);
-      if (record) record = co_await CommitVolumeRecord(cluster_, *record);
-      if (!record) co_return std::unexpected(record.error());
-      cluster_.stores.GetLoop().CountEvent("controller.layout_adopted");
+    for (const NewerLayout& newer :
+         FindNewerLayouts(records, unavailable_records, topology_, survey_)) {
+      add_source(newer.record->layout.volume_id, newer.source);
+    }
+    return sources;
+  }
+
+  // A controller rewrites records too, and a replica is also ahead of a record that has changed
+  // since it was listed. So each round lists the records again.
+  Task<Status> RewriteOutdatedRecords() {
+    std::map<uint64_t, Member> sources = FindNewerSources();
+    Status status;
+    for (int round = 0; !sources.empty(); ++round) {
+      Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
+      if (!records) co_return std::unexpected(records.error());
+      std::erase_if(*records, [&](const VolumeRecord& record) {
+        const auto source = sources.find(record.layout.volume_id);
+        return source == sources.end() || record.layout.generation >= GetGeneration(source->second);
+      });
+      if (records->empty()) break;
+      // The holder of a name may turn out to be outdated when the absent stores answer.
+      if (round == kMaxRewriteRounds) co_return has_all_evidence_ ? status : Status();
+      const auto rewrite = [&](size_t index) -> Task<> {
+        const VolumeRecord& record = (*records)[index];
+        const Result<VolumeRecord> adopted = co_await AdoptNewerLayout(
+            cluster_, record, sources.at(record.layout.volume_id), has_all_evidence_);
+        if (adopted) cluster_.stores.GetLoop().CountEvent("controller.layout_adopted");
+        if (!adopted) status = std::unexpected(adopted.error());
+      };
+      const IndexedTask start_task = rewrite;
+      co_await RunConcurrently(cluster_.stores.GetLoop(), records->size(), kMaxConcurrentRewrites,
+                               start_task);
     }
     co_return Status();
   }
@@ -238,6 +312,7 @@ class CatalogConfirmer {
   Survey survey_;
   std::vector<VolumeRecord> records_;
   std::map<uint64_t, VolumeEvidence> volumes_;  // By id. It points into the two above.
+  bool has_all_evidence_ = false;  // Every store has answered, or the operator gives the others up.
   ConfirmationReport report_{.was_unconfirmed = !state_.IsConfirmed()};
 };
 

@@ -24,9 +24,10 @@ struct ConfirmationReport {
   std::vector<uint64_t> deleted_volume_ids;  // Whose deletion was repeated.
 };
 
-// Repeats the deletions that the stores' tombstones show. If the catalog is unconfirmed, it then
-// rewrites the records that list former members, and confirms the catalog if no store is absent or
-// if `ignores_absent_stores`. It creates no volume record.
+// Repeats the deletions that the stores' tombstones show, and rewrites every record that a replica
+// is ahead of. If the catalog is unconfirmed, and no store is absent or `ignores_absent_stores`, it
+// then reserves the names of the volumes without a record, and confirms the catalog. It creates no
+// volume record.
 // It fails with kConflict after a concurrent change, and may be run again.
 Task<Result<ConfirmationReport>> ConfirmCatalog(ClusterAccess cluster, bool ignores_absent_stores);
 

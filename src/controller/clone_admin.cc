@@ -10,10 +10,12 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "controller/record_check.h"
 #include "controller/settings_update.h"
 #include "controller/snapshot_admin.h"
 #include "controller/unrecorded_replicas.h"
 #include "metadata/catalog_epoch.h"
+#include "metadata/volume_tracker.h"
 
 namespace walbd {
 namespace {
@@ -49,6 +51,24 @@ Task<Result<std::set<std::string>>> ListUnrecordedClones(ClusterAccess cluster,
   co_return names;
 }
 
+// A restored record may list a snapshot that was deleted, or be that of the name's former holder.
+Task<Result<VolumeRecord>> ReadCurrentParent(ClusterAccess cluster, std::string name) {
+  Catalog catalog(cluster.metadata);
+  for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(name);
+    if (!record) co_return record;
+    const Result<std::optional<CheckedRecord>> result = co_await CheckRecord(cluster, *record);
+    if (!result) co_return std::unexpected(result.error());
+    const std::optional<CheckedRecord>& checked = *result;
+    if (!checked) continue;
+    if (checked->is_confirmed) co_return record;
+    co_return MakeError(ErrorCode::kUnavailable, "cannot clone volume {}: {}", name,
+                        checked->inspection.status.problem);
+  }
+  co_return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
+                      name);
+}
+
 Task<Status> MarkAsCloned(ClusterAccess cluster, std::string volume_name, SnapshotRecord snapshot) {
   const Status readable = co_await CheckSnapshotIsReadable(cluster, volume_name, snapshot);
   if (!readable) co_return readable;
@@ -63,13 +83,6 @@ Task<Status> MarkAsCloned(ClusterAccess cluster, std::string volume_name, Snapsh
   };
   const Result<VolumeLayout> marked = co_await UpdateSettingsIfChanged(cluster, volume_name, mark);
   co_return marked ? Status() : std::unexpected(marked.error());
-}
-
-Task<> RunLayoutLookup(KeyValueStore& metadata, std::string name,
-                       Callback<Result<VolumeLayout>> done) {
-  Catalog catalog(metadata);
-  Result<VolumeLayout> layout = co_await catalog.GetLayout(std::move(name));
-  done(std::move(layout));
 }
 
 }  // namespace
@@ -90,8 +103,7 @@ Task<Status> CheckSnapshotIsReadable(ClusterAccess cluster, std::string volume_n
 Task<Result<VolumeSpec>> PrepareClone(ClusterAccess cluster, CloneSource source) {
   if (Status valid = ValidateName("snapshot", source.snapshot_name); !valid)
     co_return std::unexpected(valid.error());
-  Catalog catalog(cluster.metadata);
-  const Result<VolumeRecord> parent = co_await catalog.GetVolume(source.volume_name);
+  const Result<VolumeRecord> parent = co_await ReadCurrentParent(cluster, source.volume_name);
   if (!parent) co_return std::unexpected(parent.error());
   const Result<SnapshotRecord> snapshot = FindSnapshot(parent->layout, source.snapshot_name);
   if (!snapshot) co_return std::unexpected(snapshot.error());
@@ -152,6 +164,16 @@ Task<Result<Revision>> ParentConfirmer::AdvanceRevision(Ancestor parent, Revisio
   }
 }
 
+std::vector<uint64_t> ListPossiblyClonedSnapshots(const VolumeLayout& layout, bool has_quorum) {
+  if (has_quorum && layout.recovery_generation == 0)
+    return layout.settings.clone.cloned_snapshot_ids;
+  std::vector<uint64_t> snapshot_ids;
+  for (const SnapshotRecord& snapshot : layout.settings.snapshots.records) {
+    snapshot_ids.push_back(snapshot.id);
+  }
+  return snapshot_ids;
+}
+
 Task<Status> CheckHasNoClones(ClusterAccess cluster, std::vector<uint64_t> snapshot_ids,
                               std::string action) {
   if (snapshot_ids.empty()) co_return Status();
@@ -182,12 +204,14 @@ Task<Status> CheckSnapshotRemoval(ClusterAccess cluster, const VolumeRecord& pre
   if (settings.rollback && !settings.snapshots.HasId(settings.rollback->snapshot_id))
     co_return MakeError(ErrorCode::kConflict, "volume {} is being rolled back to that snapshot",
                         name);
+  const std::vector<uint64_t> cloned_ids =
+      ListPossiblyClonedSnapshots(previous.layout, /*has_quorum=*/true);
   std::vector<uint64_t> removed_ids;
   std::vector<std::string> removed_names;
   for (const SnapshotRecord& snapshot : previous.layout.settings.snapshots.records) {
-    if (settings.snapshots.HasId(snapshot.id) ||
-        std::erase(settings.clone.cloned_snapshot_ids, snapshot.id) == 0)
-      continue;
+    if (settings.snapshots.HasId(snapshot.id)) continue;
+    std::erase(settings.clone.cloned_snapshot_ids, snapshot.id);
+    if (std::ranges::count(cloned_ids, snapshot.id) == 0) continue;
     removed_ids.push_back(snapshot.id);
     removed_names.push_back(snapshot.name);
   }
@@ -197,9 +221,12 @@ Task<Status> CheckSnapshotRemoval(ClusterAccess cluster, const VolumeRecord& pre
   co_return co_await CheckHasNoClones(cluster, std::move(removed_ids), action);
 }
 
-LayoutLookup MakeLayoutLookup(KeyValueStore& metadata, TaskGroup& tasks) {
-  return [&metadata, &tasks](const std::string& name, Callback<Result<VolumeLayout>> done) {
-    tasks.Spawn(RunLayoutLookup(metadata, name, std::move(done)));
+LayoutLookup MakeLayoutLookup(KeyValueStore& metadata) {
+  return [tracker = std::make_shared<VolumeTracker>(metadata)](
+             const Ancestor& ancestor, std::weak_ptr<const void> subscriber,
+             VolumeTracker::MemberHandler on_members) {
+    tracker->WatchMembers(ancestor.volume_id, ancestor.volume_name, std::move(subscriber),
+                          std::move(on_members));
   };
 }
 

@@ -50,6 +50,11 @@ class ParentConfirmer {
   Condition finished_;
 };
 
+// Returns the ids of the snapshots that may have clones. Only a quorum has `cloned_snapshot_ids`
+// for certain, so that is every snapshot unless `has_quorum` confirms `layout`, and after a forced
+// recovery.
+std::vector<uint64_t> ListPossiblyClonedSnapshots(const VolumeLayout& layout, bool has_quorum);
+
 // Fails with kConflict, and names them, if any volume inherits from one of `snapshot_ids`.
 // `action` is what they prevent, such as "delete volume base". The caller has read the parent's
 // record before, and makes its change by compare-and-swap.
@@ -61,7 +66,7 @@ Task<Status> CheckHasNoClones(ClusterAccess cluster, std::vector<uint64_t> snaps
 Task<Status> CheckSnapshotRemoval(ClusterAccess cluster, const VolumeRecord& previous,
                                   VolumeRecord& record);
 
-// Returns a lookup for the readers of clones. `metadata` and `tasks` outlive it.
-LayoutLookup MakeLayoutLookup(KeyValueStore& metadata, TaskGroup& tasks);
+// Returns a lookup for the readers of clones. `metadata` outlives it.
+LayoutLookup MakeLayoutLookup(KeyValueStore& metadata);
 
 }  // namespace walbd

@@ -1,10 +1,13 @@
 #include "controller/clone_health.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <string>
 
 #include "controller/assessment.h"
 #include "io/tls/credentials.h"
+#include "metadata/volume_tracker.h"
 
 namespace walbd {
 namespace {
@@ -26,10 +29,10 @@ bool CanSeeAncestors() {
   return !credentials || !credentials->GetIdentity().is_confined;
 }
 
-// `status` is that of the volume with the ancestor's name, or null.
+// `status` is that of the volume with the ancestor's id, or null.
 void CheckAncestor(VolumeStatus& clone, const Ancestor& ancestor, const VolumeStatus* status) {
   std::string problem;
-  if (status == nullptr || status->record.layout.volume_id != ancestor.volume_id) {
+  if (status == nullptr) {
     problem = "is not in the catalog";
   } else if (!status->record.layout.settings.snapshots.HasId(ancestor.snapshot_id)) {
     problem = fmt::format("lacks snapshot {:016x}", ancestor.snapshot_id);
@@ -44,26 +47,31 @@ void CheckAncestor(VolumeStatus& clone, const Ancestor& ancestor, const VolumeSt
 }  // namespace
 
 void AddDependentHealth(std::span<VolumeStatus> volumes) {
-  const auto get_name = [](const VolumeStatus& volume) -> const std::string& {
-    return volume.record.layout.name;
-  };
+  absl::flat_hash_map<uint64_t, const VolumeStatus*> volumes_by_id;
+  for (const VolumeStatus& volume : volumes)
+    volumes_by_id[volume.record.layout.volume_id] = &volume;
   for (VolumeStatus& volume : volumes) {
     CheckRollback(volume);
     for (const Ancestor& ancestor : volume.record.layout.settings.clone.ancestors) {
-      const auto found = std::ranges::equal_range(volumes, ancestor.volume_name, {}, get_name);
-      CheckAncestor(volume, ancestor, found.empty() ? nullptr : &found.front());
+      CheckAncestor(volume, ancestor, volumes_by_id[ancestor.volume_id]);
     }
   }
 }
 
 Task<Status> FetchDependentHealth(ClusterAccess cluster, VolumeStatus& volume) {
   CheckRollback(volume);
+  VolumeTracker tracker(cluster.metadata);
   for (const Ancestor& ancestor : volume.record.layout.settings.clone.ancestors) {
+    const Result<VolumeRecord> record =
+        co_await tracker.FindVolume(ancestor.volume_id, ancestor.volume_name);
+    if (!record) {
+      CheckAncestor(volume, ancestor, nullptr);
+      continue;
+    }
     const Result<VolumeInspection> inspection =
-        co_await InspectVolume(cluster, ancestor.volume_name);
-    if (!inspection && inspection.error().code != ErrorCode::kNotFound)
-      co_return std::unexpected(inspection.error());
-    CheckAncestor(volume, ancestor, inspection ? &inspection->status : nullptr);
+        co_await InspectVolume(cluster, record->layout.name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    CheckAncestor(volume, ancestor, &inspection->status);
   }
   co_return Status();
 }

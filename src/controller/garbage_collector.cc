@@ -72,6 +72,9 @@ void GarbageCollector::FindOrphans(const Survey& survey,
                                    const std::set<std::string>& names_without_space,
                                    Garbage& garbage) {
   const TimePoint now = cluster_.stores.GetLoop().GetTime();
+  if (std::exchange(cache_load_count_, cache_.GetLoadCount()) != cache_.GetLoadCount()) {
+    next_lookup_times_.clear();
+  }
   std::erase_if(next_lookup_times_, [now](const auto& entry) { return entry.second <= now; });
   absl::flat_hash_map<uint64_t, const VolumeRecord*> records;
   records.reserve(cache_.GetVolumes().size());
@@ -150,6 +153,11 @@ Task<> GarbageCollector::RunPass(Garbage garbage) {
   }
   const IndexedTask take_task = [&](size_t index) { return std::move(tasks[index]); };
   co_await RunConcurrently(loop, tasks.size(), kMaxConcurrency, take_task);
+  if (kept_volumes_.empty()) co_return;
+  const Status reserved =
+      co_await UpdateNameReservations(cluster_, kept_volumes_, /*has_all_stores=*/false);
+  if (!reserved) next_lookup_times_.clear();
+  kept_volumes_.clear();
 }
 
 Task<> GarbageCollector::CopyPendingTombstone(StoredTombstone tombstone) {
@@ -208,6 +216,10 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
         volume_id);
   }
   loop.CountEvent("controller.unknown_volume_kept");
+  const auto newest = std::ranges::max_element(volume.replicas, {}, &ReplicaStatus::generation);
+  kept_volumes_[volume_id] = {
+      {newest->replica_id, volume.orphans[newest - volume.replicas.begin()].store},
+      newest->generation};
   next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;
 }
 

@@ -9,6 +9,7 @@
 #include "controller/admin.h"
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
+#include "controller/name_reservations.h"
 #include "controller/survey.h"
 #include "controller/tombstone_trimmer.h"
 
@@ -71,6 +72,8 @@ class GarbageCollector {
   std::map<Revision, TimePoint> first_seen_times_;
   // When a volume id without a record or a tombstone is next looked up.
   std::map<uint64_t, TimePoint> next_lookup_times_;
+  uint64_t cache_load_count_ = 0;  // As of `next_lookup_times_`.
+  StoredVolumes kept_volumes_;     // The running pass has found no record or tombstone of them.
   TombstoneTrimmer tombstone_trimmer_;
   TaskGroup pass_;
   std::set<uint64_t> rollback_volume_ids_;  // Those of `rollbacks_`, which may outlast many passes.

@@ -13,11 +13,14 @@ namespace walbd {
 // Whether `replica` shows that its volume has changed since `record`, unless the record has too.
 bool IsAheadOfRecord(const ReplicaStatus& replica, const VolumeRecord& record);
 
-// Returns `record` with the later layout of the replica `source`. If `catalog rebuild` has renamed
-// that layout, or its name is taken, the result is its successor with the record's name. If etcd
-// has lost a `volume rename`, committing the result repeats it.
-Task<Result<VolumeRecord>> FetchNewerRecord(ClusterAccess cluster, VolumeRecord record,
-                                            Member source);
+// Replaces `record` with the later layout of the replica `source`, and returns the new record. If
+// etcd has lost a rename, this repeats it, after the lost renames that freed the name.
+//
+// A volume never gets its former name back. If the holder of its name has no later layout, this
+// fails with kAlreadyExists while the catalog is unconfirmed, unless `has_all_evidence`. Otherwise
+// it drops `record` and fails with kConflict, and `catalog rebuild` then reports the two volumes.
+Task<Result<VolumeRecord>> AdoptNewerLayout(ClusterAccess cluster, VolumeRecord record,
+                                            Member source, bool has_all_evidence = false);
 
 // Names the silent nodes, if they could hold a quorum of a layout that etcd has lost. Otherwise
 // returns an empty string. Unless a quorum confirms `volume`'s record, `survey` asked every store.

@@ -49,16 +49,14 @@ Task<Status> DropChangedVolumes(KeyValueStore& metadata, Candidates& candidates)
     if (candidate.record != nullptr) listed_records.push_back(candidate.record);
   }
   Catalog catalog(metadata);
-  std::vector<Result<VolumeRecord>> records(listed_records.size());
+  std::vector<Result<std::optional<VolumeRecord>>> records(listed_records.size());
   const IndexedTask read_record = [&](size_t index) {
-    return AssignResult(catalog.GetVolume(listed_records[index]->layout.name), records[index]);
+    return AssignResult(catalog.FindRecord(listed_records[index]->layout.name), records[index]);
   };
   co_await RunConcurrently(metadata.GetLoop(), records.size(), kMaxConcurrentChecks, read_record);
   for (size_t index = 0; index < records.size(); ++index) {
-    const Result<VolumeRecord>& record = records[index];
-    if (!record && record.error().code != ErrorCode::kNotFound) {
-      co_return std::unexpected(record.error());
-    }
+    if (!records[index]) co_return std::unexpected(records[index].error());
+    const std::optional<VolumeRecord>& record = *records[index];
     const uint64_t volume_id = listed_records[index]->layout.volume_id;
     const auto is_ahead = [&](const auto& entry) {
       return IsAheadOfRecord(*entry.second, *record);

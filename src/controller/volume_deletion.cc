@@ -242,7 +242,7 @@ Task<Result<bool>> AttemptDeletion(ClusterAccess cluster, std::string name,
   if (record.state != VolumeState::kDeleting) {
     const std::string action = "delete volume " + name;
     const Status is_unused = co_await CheckHasNoClones(
-        cluster, record.layout.settings.clone.cloned_snapshot_ids, action);
+        cluster, ListPossiblyClonedSnapshots(record.layout, checked->is_confirmed), action);
     if (!is_unused) co_return std::unexpected(is_unused.error());
   }
   // The state kRecovering already stops attachments, and must outlast a canceled deletion.

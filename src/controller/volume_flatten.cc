@@ -160,8 +160,7 @@ class FlattenRun {
   VolumeLayout layout_;
   std::vector<Member> members_;  // With their current addresses. The first is asked next.
   uint64_t proof_seq_ = 0;       // A replica that has committed it has the checked blocks.
-  TaskGroup lookups_;
-  const AncestorAccess access_{MakeLayoutLookup(cluster_.metadata, lookups_)};
+  const AncestorAccess access_{MakeLayoutLookup(cluster_.metadata)};
   AncestorReader ancestors_{cluster_.stores, layout_, access_, LimitReadTime};
   std::unique_ptr<Writer> writer_;
   TaskGroup tasks_;

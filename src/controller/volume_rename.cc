@@ -21,7 +21,7 @@ Status CheckRenamable(const VolumeStatus& volume, std::optional<uint64_t> volume
   } else if (layout.settings.handover) {
     obstacle = "has an open handover to " + layout.settings.handover->destination_name;
   } else if (!layout.settings.clone.cloned_snapshot_ids.empty()) {
-    obstacle = "has a snapshot that was cloned, and a clone finds its parent by name";
+    obstacle = "has a snapshot that was cloned, and a clone records the name of its parent";
   } else if (layout.settings.rollback) {
     obstacle = "is being rolled back";
   } else if (layout.settings.is_importing) {
@@ -56,7 +56,9 @@ Task<Result<VolumeRecord>> RecordNewName(ClusterAccess cluster, std::string name
     record.previous_name = std::exchange(record.layout.name, new_name);
     record.layout.AdvanceMembership();
     record.layout.rename_generation = record.layout.generation;
-    Result<VolumeRecord> renamed = co_await CommitVolumeRecord(cluster, record);
+    status = SignVolumeRecord(cluster, record);
+    if (!status) co_return std::unexpected(status.error());
+    Result<VolumeRecord> renamed = co_await catalog.RenameVolume(record);
     if (renamed || renamed.error().code != ErrorCode::kConflict || attempt == kMaxRenameAttempts) {
       co_return renamed;
     }

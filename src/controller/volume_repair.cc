@@ -311,8 +311,7 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
 // Usually the cache is merely behind, and the compare-and-swap fails.
 Task<Status> VolumeRepair::AdoptLayout(Member source) {
   source = context_.cache.GetTopology().ResolveAddress(source);
-  Result<VolumeRecord> newer = co_await FetchNewerRecord(context_.cluster, record_, source);
-  if (newer) newer = co_await CommitVolumeRecord(context_.cluster, *newer);
+  Result<VolumeRecord> newer = co_await AdoptNewerLayout(context_.cluster, record_, source);
   if (!newer) co_return std::unexpected(newer.error());
   record_ = std::move(*newer);
   loop_.CountEvent("controller.layout_adopted");

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@ namespace {
 
 // By ExportAccess.
 constexpr std::array kAccessSuffixes = {"", "@ro", "@live"};
+constexpr std::string_view kSnapshotPrefix = "snapshot:";
 
 }  // namespace
 
@@ -23,17 +25,19 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   if (Status valid = ValidateName("volume", name.volume_name); !valid) {
     return std::unexpected(std::move(valid.error()));
   }
+  if (parts.size() > 1 && (parts[1] + ':').starts_with(kSnapshotPrefix)) {
+    name.snapshot_name = parts[1].substr(std::min(parts[1].size(), kSnapshotPrefix.size()));
+    if (Status valid = ValidateName("snapshot", name.snapshot_name); !valid)
+      return std::unexpected(std::move(valid.error()));
+    name.access = ExportAccess::kReadOnly;
+    if (parts.size() == 2 || !absl::SimpleHexAtoi(parts[2], &name.snapshot_id))
+      name.snapshot_id = 0;
+    if (name.Format() == text) return name;
+  }
   const std::pair<std::string, std::string> disk_and_attachment =
       absl::StrSplit(parts.back(), absl::MaxSplits(':', 1));
   const std::pair<std::string, std::string> id_and_number =
       absl::StrSplit(disk_and_attachment.first, '+');
-  if (parts.size() == 2 && disk_and_attachment.first == "snapshot") {
-    if (Status valid = ValidateName("snapshot", disk_and_attachment.second); !valid)
-      return std::unexpected(std::move(valid.error()));
-    name.access = ExportAccess::kReadOnly;
-    name.snapshot_name = disk_and_attachment.second;
-    return name;
-  }
   if (ValidateName("attachment", disk_and_attachment.second)) {
     name.attachment_name = disk_and_attachment.second;
   }
@@ -52,12 +56,15 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   return MakeError(ErrorCode::kInvalidArgument,
                    "the export name of volume '{}' has an unknown suffix; expected "
                    "NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT], with an ID of 16 hexadecimal "
-                   "digits and an N from 1 to 255, or NAME@snapshot:SNAPSHOT",
+                   "digits and an N from 1 to 255, or NAME@snapshot:SNAPSHOT[@ID]",
                    name.volume_name);
 }
 
 std::string ExportName::Format() const {
-  if (!snapshot_name.empty()) return fmt::format("{}@snapshot:{}", volume_name, snapshot_name);
+  if (!snapshot_name.empty()) {
+    const std::string text = fmt::format("{}@{}{}", volume_name, kSnapshotPrefix, snapshot_name);
+    return snapshot_id == 0 ? text : fmt::format("{}@{:016x}", text, snapshot_id);
+  }
   std::string text = volume_name + kAccessSuffixes.at(std::to_underlying(access));
   if (volume_id == 0) return is_single ? text + "@single" : text;
   text += fmt::format("@{:016x}", volume_id);

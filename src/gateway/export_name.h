@@ -16,7 +16,7 @@ enum class ExportAccess : uint8_t {
 
 // An NBD export's name, or a vhost-user socket's without ".sock":
 //   NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT]
-//   NAME@snapshot:SNAPSHOT, only for NBD
+//   NAME@snapshot:SNAPSHOT[@SNAPSHOT_ID], only for NBD
 struct ExportName {
   std::string volume_name;
   ExportAccess access = ExportAccess::kReadWrite;
@@ -28,6 +28,7 @@ struct ExportName {
   std::string attachment_name;  // Of `walbd attachment create`. It passes ValidateName.
   bool is_single = false;       // "@single". A plain client's connection replaces its earlier one.
   std::string snapshot_name;    // It passes ValidateName. `access` is then kReadOnly.
+  uint64_t snapshot_id = 0;     // A nonzero id must be that of the snapshot `snapshot_name`.
 
   // `text` is untrusted. Fails with kInvalidArgument.
   static Result<ExportName> Parse(std::string_view text);

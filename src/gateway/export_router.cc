@@ -53,6 +53,16 @@ auto FindRoutes(const auto& routes, const std::string& name) {
                                routes.lower_bound(std::pair(name + '\0', SessionKey())));
 }
 
+Result<SnapshotRecord> FindExportedSnapshot(const VolumeLayout& layout, const ExportName& name) {
+  Result<SnapshotRecord> snapshot = FindSnapshot(layout, name.snapshot_name);
+  if (!snapshot || name.snapshot_id == 0 || snapshot->id == name.snapshot_id) return snapshot;
+  return MakeError(
+      ErrorCode::kNotFound,
+      "snapshot {0} of volume {1} with id {2:016x} no longer exists, and the name "
+      "belongs to another snapshot; `walbd volume uri {1} --snapshot {0}` exports that",
+      name.snapshot_name, layout.name, name.snapshot_id);
+}
+
 bool IsCatalogUnreachable(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
@@ -158,7 +168,7 @@ Task<Result<ExportInfo>> ExportRouter::GetInfo(ExportClient client) {
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   ExportInfo info = DescribeExport(*layout, *name);
   if (name->snapshot_name.empty()) co_return info;
-  const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name->snapshot_name);
+  const Result<SnapshotRecord> snapshot = FindExportedSnapshot(*layout, *name);
   if (!snapshot) co_return std::unexpected(snapshot.error());
   info.size_bytes = snapshot->size_bytes;
   co_return info;
@@ -170,7 +180,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   if (!name->snapshot_name.empty()) {
-    const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name->snapshot_name);
+    const Result<SnapshotRecord> snapshot = FindExportedSnapshot(*layout, *name);
     if (!snapshot) co_return std::unexpected(snapshot.error());
     OpenRequest request{.layout = std::move(*layout),
                         .session = {.snapshot_id = snapshot->id},
@@ -210,7 +220,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
 
 Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
                                                       std::optional<VolumeLayout> known_layout) {
-  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name, std::move(known_layout));
+  Result<VolumeLayout> layout = co_await LookUpName(name, std::move(known_layout));
   if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));
@@ -222,9 +232,12 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
       name.volume_name, confined_name_);
 }
 
-Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bool is_resumed) {
-  const auto has_passed = [&layout](const auto& entry) {
-    return entry.first.second.volume_id == layout.volume_id && entry.second.has_passed_gate;
+Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bool is_resumed,
+                                                         bool is_snapshot) {
+  const auto has_passed = [&](const auto& entry) {
+    const SessionKey& session = entry.first.second;
+    return session.volume_id == layout.volume_id && entry.second.has_passed_gate &&
+           (is_snapshot || session.clients.snapshot_id == 0);
   };
   if (gate_ == nullptr || std::ranges::any_of(FindRoutes(routes_, layout.name), has_passed)) {
     co_return layout;
@@ -239,8 +252,8 @@ Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bo
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
-  Result<VolumeLayout> layout =
-      co_await PassCatalogGate(std::move(request.layout), request.is_resumed);
+  Result<VolumeLayout> layout = co_await PassCatalogGate(
+      std::move(request.layout), request.is_resumed, request.session.snapshot_id != 0);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   request.layout = std::move(*layout);
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
@@ -283,19 +296,23 @@ Task<Status> ExportRouter::EndAttachment(std::string volume_name, SessionKey ses
                                          std::shared_ptr<GuestRecord> guest,
                                          std::optional<VolumeLayout> known_layout) {
   // The replicas decide on the grant, because a restored record may lack it.
-  Result<VolumeLayout> layout = co_await LookUpName(volume_name, std::move(known_layout));
+  const ExportName name{.volume_name = volume_name};
+  Result<VolumeLayout> layout = co_await LookUpName(name, std::move(known_layout));
   if (Status same = layout ? CheckVolumeId(*layout, session.volume_id) : Status(); !same) {
     layout = std::unexpected(std::move(same.error()));
   }
   if (!layout) {
-    const Result<bool> is_deleted = co_await catalog_.HasTombstone(session.volume_id);
-    co_return is_deleted.value_or(false) ? Status() : std::unexpected(std::move(layout.error()));
+    const Result<VolumeRecord> record =
+        co_await tracker_.FindVolume(session.volume_id, volume_name);
+    if (!record && record.error().code == ErrorCode::kNotFound) co_return Status();
+    layout = GetAttachableLayout(record);
+    if (!layout) co_return std::unexpected(std::move(layout.error()));
   }
   AttachLimiter::Permit permit(attach_limiter_);
   co_await permit.WaitUntilAdmitted();
   OpenRequest request{
       .layout = std::move(*layout), .session = session.clients, .guest = std::move(guest)};
-  Route& route = AddRoute({volume_name, session}, request.layout);
+  Route& route = AddRoute({request.layout.name, session}, request.layout);
   route.has_attached = false;
   Future<Status> ended;
   PostToRoute(route, std::move(request),
@@ -362,13 +379,13 @@ bool ExportRouter::IsGranted(const VolumeLayout& layout) const {
          std::ranges::binary_search(layout.settings.granted_gateways, confined_name_);
 }
 
-Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name,
+Task<Result<VolumeLayout>> ExportRouter::LookUpName(ExportName name,
                                                     std::optional<VolumeLayout> known_layout) {
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
-  lookup.Spawn(
-      NotifyWhenFinished(StoreResult(LookUpWithRetries(loop_, catalog_, name), result), finished));
+  lookup.Spawn(NotifyWhenFinished(
+      StoreResult(LookUpWithRetries(loop_, catalog_, name.volume_name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
   while (!result && !known_layout && FindCachedLayout(name) == nullptr) co_await finished.Wait();
 
@@ -401,9 +418,10 @@ Task<VolumeLayout> ExportRouter::FindNewestSessionLayout(VolumeLayout layout) {
   co_return layout;
 }
 
-const VolumeLayout* ExportRouter::FindCachedLayout(const std::string& name) const {
+const VolumeLayout* ExportRouter::FindCachedLayout(const ExportName& name) const {
   const Route* newest_route = nullptr;
-  for (const auto& [key, route] : FindRoutes(routes_, name)) {
+  for (const auto& [key, route] : FindRoutes(routes_, name.volume_name)) {
+    if (key.second.clients.snapshot_id != 0 && name.snapshot_name.empty()) continue;
     if (newest_route == nullptr || route.last_request_id > newest_route->last_request_id) {
       newest_route = &route;
     }
@@ -441,6 +459,16 @@ size_t ExportRouter::SelectWorker(uint64_t volume_id) {
 }
 
 ExportRouter::Route& ExportRouter::AddRoute(const RouteKey& key, const VolumeLayout& layout) {
+  if (layout.rename_generation != 0 && !routes_.contains(key)) {
+    // A session that has outlasted a rename has one export, so its route moves to the new name.
+    const auto former = std::ranges::find(routes_, key.second,
+                                          [](const auto& entry) { return entry.first.second; });
+    if (former != routes_.end()) {
+      Route moved = std::move(former->second);
+      routes_.erase(former);
+      routes_.emplace(key, std::move(moved));
+    }
+  }
   const auto [position, is_new] = routes_.try_emplace(key);
   Route& route = position->second;
   if (is_new) {
@@ -465,12 +493,7 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
   });
   table_request.on_layout_refresh_needed =
       BindToRouter(worker, [this, &worker, key] { tasks_.Spawn(RefreshLayout(worker, key)); });
-  table_request.find_layout = [this, &worker, token = std::weak_ptr(lifetime_token_)](
-                                  const std::string& name, Callback<Result<VolumeLayout>> done) {
-    worker.PostToRouter([this, &worker, token, name, done = std::move(done)]() mutable {
-      if (!token.expired()) tasks_.Spawn(FindAncestorLayout(worker, name, std::move(done)));
-    });
-  };
+  table_request.find_layout = MakeAncestorLookup(worker);
   worker.Post([table_request = std::move(table_request), function = std::move(function)](
                   ExportTable& table) mutable { function(table.Open(std::move(table_request))); });
 }
@@ -484,30 +507,33 @@ void ExportRouter::OnExportRemoved(const RouteKey& key, uint64_t request_id) {
 }
 
 Task<> ExportRouter::RefreshLayout(ExportWorker& worker, RouteKey key) {
-  const std::string& name = key.first;
   const SessionKey& session = key.second;
   if (!refreshing_keys_.insert(session).second) co_return;
-  Result<VolumeLayout> layout = co_await catalog_.LookUpVolume(name);
-  if (layout && layout->volume_id == session.volume_id) {
+  const Result<VolumeRecord> record = co_await tracker_.FindVolume(session.volume_id, key.first);
+  if (Result<VolumeLayout> layout = GetAttachableLayout(record)) {
     PostToExport(worker, session, [layout = std::move(*layout)](Export& volume_export) {
       volume_export.UpdateLayout(layout);
     });
-  } else if (const Result<bool> is_deleted = co_await catalog_.HasTombstone(session.volume_id);
-             is_deleted.value_or(false)) {
+  } else if (!record && record.error().code == ErrorCode::kNotFound) {
     loop_.CountEvent("gateway.volume_deleted");
-    PostToExport(worker, session, [name](Export& volume_export) {
-      volume_export.Abort({ErrorCode::kNotFound, fmt::format("volume '{}' was deleted", name)});
-    });
+    PostToExport(worker, session,
+                 [error = record.error()](Export& volume_export) { volume_export.Abort(error); });
   }
   refreshing_keys_.erase(session);
 }
 
-Task<> ExportRouter::FindAncestorLayout(ExportWorker& worker, std::string name,
-                                        Callback<Result<VolumeLayout>> done) {
-  Result<VolumeLayout> layout = co_await catalog_.GetLayout(std::move(name));
-  worker.Post([layout = std::move(layout), done = std::move(done)](ExportTable&) mutable {
-    done(std::move(layout));
-  });
+LayoutLookup ExportRouter::MakeAncestorLookup(ExportWorker& worker) {
+  return [this, &worker, token = std::weak_ptr(lifetime_token_)](
+             const Ancestor& ancestor, const std::weak_ptr<const void>& subscriber,
+             const VolumeTracker::MemberHandler& on_members) {
+    const auto post_members = [&worker, on_members](const std::vector<Member>& members) {
+      worker.Post([on_members, members](ExportTable&) { on_members(members); });
+    };
+    worker.PostToRouter([this, token, ancestor, subscriber, post_members] {
+      if (token.expired()) return;
+      tracker_.WatchMembers(ancestor.volume_id, ancestor.volume_name, subscriber, post_members);
+    });
+  };
 }
 
 std::move_only_function<void()> ExportRouter::BindToRouter(ExportWorker& worker,

@@ -18,6 +18,7 @@
 #include "gateway/export_worker.h"
 #include "metadata/batching_store.h"
 #include "metadata/catalog.h"
+#include "metadata/volume_tracker.h"
 
 namespace walbd {
 
@@ -60,8 +61,10 @@ class ExportRouter final : public ExportProvider {
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name,
                                           std::optional<VolumeLayout> known_layout = std::nullopt);
   // Returns the layout that the CatalogGate admits, or `layout` if a route of its volume has passed
-  // the gate. See OpenRequest for `is_resumed`.
-  Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout, bool is_resumed = false);
+  // the gate. See OpenRequest for `is_resumed`. A snapshot's reader does not prevent a rename, so
+  // its route counts only if `is_snapshot`.
+  Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout, bool is_resumed = false,
+                                             bool is_snapshot = false);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none
@@ -104,9 +107,10 @@ class ExportRouter final : public ExportProvider {
 
   bool IsGranted(const VolumeLayout& layout) const;
   // Without the catalog, returns the layout of a session of that name, or else `known_layout`.
-  Task<Result<VolumeLayout>> LookUpName(std::string name, std::optional<VolumeLayout> known_layout);
-  // Returns the last layout that a session of that name was given, or null.
-  const VolumeLayout* FindCachedLayout(const std::string& name) const;
+  Task<Result<VolumeLayout>> LookUpName(ExportName name, std::optional<VolumeLayout> known_layout);
+  // Returns the last layout that a session of that name was given, or null. The volume of a
+  // snapshot's reader may have been renamed, so that session counts only for a snapshot's `name`.
+  const VolumeLayout* FindCachedLayout(const ExportName& name) const;
   // Returns `layout`, or a newer one that a session of the volume has learned from the replicas.
   Task<VolumeLayout> FindNewestSessionLayout(VolumeLayout layout);
   // Selects the session that a client which is no VM joins.
@@ -120,9 +124,8 @@ class ExportRouter final : public ExportProvider {
   // Runs `function` on the worker's thread, with an export that is created if there is none.
   void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);
   void OnExportRemoved(const RouteKey& key, uint64_t request_id);
-  // Runs `done` on the worker's thread.
-  Task<> FindAncestorLayout(ExportWorker& worker, std::string name,
-                            Callback<Result<VolumeLayout>> done);
+  // Returns a lookup for `worker`'s thread.
+  LayoutLookup MakeAncestorLookup(ExportWorker& worker);
   Task<> RefreshLayout(ExportWorker& worker, RouteKey key);
   // Returns a function for `worker`'s thread that runs `function` on the router's, unless the
   // router has been destroyed.
@@ -132,6 +135,7 @@ class ExportRouter final : public ExportProvider {
   EventLoop& loop_;
   BatchingStore store_;  // All volumes of a host attach at once after its restart.
   Catalog catalog_;
+  VolumeTracker tracker_{store_};
   CatalogGate* gate_ = nullptr;
   AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;

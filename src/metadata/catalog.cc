@@ -7,9 +7,11 @@
 #include <algorithm>
 
 #include "io/concurrency.h"
+#include "metadata/catalog_epoch.h"
 #include "metadata/format_status.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
+#include "metadata/transaction_size.h"
 
 namespace walbd {
 namespace {
@@ -85,6 +87,19 @@ Tombstone DecodeTombstone(const KeyValue& entry) {
     tombstone.max_generation = 0;
   }
   return tombstone;
+}
+
+Transaction MakeUpdate(const VolumeRecord& record) {
+  WALBD_CHECK(record.layout.Validate().has_value());
+  const std::string key = keys::GetVolumeKey(record.layout.name);
+  Transaction transaction;
+  transaction.comparisons.push_back({key, record.previous_name.empty() ? record.revision : 0});
+  transaction.mutations.push_back({key, EncodeRecord(record)});
+  if (!record.previous_name.empty()) {
+    transaction.comparisons.push_back({keys::GetVolumeKey(record.previous_name), record.revision});
+    transaction.mutations.push_back({keys::GetVolumeKey(record.previous_name), std::nullopt});
+  }
+  return transaction;
 }
 
 // Deletes `record` unless it is null.
@@ -186,20 +201,23 @@ Task<Status> Catalog::RequireFormatVersion(uint32_t version, std::string feature
                       absl::StrJoin(blockers, "; "));
 }
 
-Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
-  Result<VolumeRecord> record = co_await GetVolume(name);
-  if (!record) co_return std::unexpected(record.error());
+Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record) {
+  if (!record) return std::unexpected(record.error());
+  const std::string& name = record->layout.name;
   if (record->layout.settings.is_importing) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "volume {} is being imported, or its import was interrupted", name);
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is being imported, or its import was interrupted", name);
   }
   if (record->layout.settings.rollback)
-    co_return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", name);
-  if (record->state == VolumeState::kActive) co_return std::move(record->layout);
+    return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", name);
+  if (record->state == VolumeState::kActive) return std::move(record->layout);
   const ErrorCode code =
       record->state == VolumeState::kCreating ? ErrorCode::kNotFound : ErrorCode::kConflict;
-  co_return MakeError(code, "volume {} is in state \"{}\"", name,
-                      GetVolumeStateName(record->state));
+  return MakeError(code, "volume {} is in state \"{}\"", name, GetVolumeStateName(record->state));
+}
+
+Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
+  co_return GetAttachableLayout(co_await GetVolume(std::move(name)));
 }
 
 Task<Result<VolumeLayout>> Catalog::GetLayout(std::string name) {
@@ -208,13 +226,36 @@ Task<Result<VolumeLayout>> Catalog::GetLayout(std::string name) {
   co_return std::move(record->layout);
 }
 
+// A confirmation reserves names before it removes keys::kUnconfirmed, and a rebuild writes a record
+// before it releases the name. The keys are read in that order.
 Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {
+  Result<std::optional<VolumeRecord>> record = co_await FindRecord(name);
+  if (!record) co_return std::unexpected(record.error());
+  if (*record) co_return std::move(**record);
+  std::vector<std::string> read_keys{keys::kUnconfirmed, keys::kReservedNamePrefix + name,
+                                     keys::GetVolumeKey(name)};
+  const Result<std::vector<KeyValue>> entries = co_await store_.ReadKeys(std::move(read_keys));
+  if (!entries) co_return std::unexpected(entries.error());
+  const KeyValue& loss_report = (*entries)[0];
+  const KeyValue& reservation = (*entries)[1];
+  if (entries->back().revision != 0) co_return DecodeRecord<VolumeRecord>(entries->back());
+  if (reservation.revision != 0) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "volume {} has replicas, with the id {}, but etcd has lost its record; run "
+                        "`walbd catalog restore` or `walbd catalog rebuild`",
+                        name, reservation.value);
+  }
+  if (loss_report.revision != 0) {
+    co_return MakeUnconfirmedError(fmt::format("tell whether volume {} exists", name));
+  }
+  co_return MakeError(ErrorCode::kNotFound, "volume {} does not exist", name);
+}
+
+Task<Result<std::optional<VolumeRecord>>> Catalog::FindRecord(std::string name) {
   if (Status valid = ValidateName("volume", name); !valid) co_return std::unexpected(valid.error());
   const Result<KeyValue> entry = co_await store_.Get(keys::GetVolumeKey(name));
   if (!entry) co_return std::unexpected(entry.error());
-  if (entry->revision == 0) {
-    co_return MakeError(ErrorCode::kNotFound, "volume {} does not exist", name);
-  }
+  if (entry->revision == 0) co_return std::nullopt;
   co_return DecodeRecord<VolumeRecord>(*entry);
 }
 
@@ -288,20 +329,52 @@ Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
 }
 
 Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
-  WALBD_CHECK(record.layout.Validate().has_value());
-  const std::string key = keys::GetVolumeKey(record.layout.name);
-  Transaction transaction;
-  const std::string previous_name = std::exchange(record.previous_name, "");
-  transaction.comparisons.push_back({key, previous_name.empty() ? record.revision : 0});
-  transaction.mutations.push_back({key, EncodeRecord(record)});
-  if (!previous_name.empty()) {
-    transaction.comparisons.push_back({keys::GetVolumeKey(previous_name), record.revision});
-    transaction.mutations.push_back({keys::GetVolumeKey(previous_name), std::nullopt});
-  }
+  Transaction transaction = MakeUpdate(record);
   const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
   if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
   record.revision = *revision;
+  record.previous_name.clear();
   co_return record;
+}
+
+Task<Status> Catalog::ExchangeNames(std::vector<VolumeRecord> records) {
+  Transaction transaction;
+  for (const VolumeRecord& record : records) {
+    transaction.comparisons.push_back({keys::GetVolumeKey(record.previous_name), record.revision});
+    transaction.mutations.push_back({keys::GetVolumeKey(record.layout.name), EncodeRecord(record)});
+  }
+  if (records.size() > kMaxTransactionSize || CountBytes(transaction) > kMaxTransactionBytes) {
+    co_return MakeError(ErrorCode::kAlreadyExists,
+                        "{} volumes hold each other's names, which exceeds one transaction",
+                        records.size());
+  }
+  const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
+  if (!revision) co_return DescribeFailedUpdate(records.front().layout.name, revision.error());
+  co_return Status();
+}
+
+Task<Result<VolumeRecord>> Catalog::RenameVolume(VolumeRecord record) {
+  Result<Revision> revision;
+  // It is repeated for as long as the conflict may be with another epoch.
+  for (Revision epoch_revision = -1;;) {
+    const Result<KeyValue> entry = co_await store_.Get(keys::kCurrentEpoch);
+    if (!entry) co_return std::unexpected(entry.error());
+    if (std::exchange(epoch_revision, entry->revision) == entry->revision) break;
+    Transaction transaction = MakeUpdate(record);
+    AddNextEpoch(store_.GetLoop(), DecodeCatalogEpoch(entry->value), epoch_revision, transaction);
+    revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
+    if (revision || revision.error().code != ErrorCode::kConflict) break;
+  }
+  if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
+  record.revision = *revision;
+  record.previous_name.clear();
+  co_return record;
+}
+
+Task<Status> Catalog::DropRecord(VolumeRecord record) {
+  const std::string key = keys::GetVolumeKey(record.layout.name);
+  return CommitForStatus(
+      store_, {.comparisons = {{key, record.revision}}, .mutations = {{key, std::nullopt}}});
 }
 
 Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generation_count,

@@ -40,6 +40,9 @@ struct PendingDeletion {
 // Returns nothing if `value`, of a key under keys::kPendingDeletionPrefix, is malformed.
 std::optional<PendingDeletion> DecodePendingDeletion(const std::string& value);
 
+// Returns the layout of `record`, or fails like Catalog::LookUpVolume.
+Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record);
+
 // Typed access to the records. It has no state of its own, and does not wait for etcd:
 // kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
 class Catalog {
@@ -62,8 +65,11 @@ class Catalog {
   // for a volume that is absent or being created, and with kConflict during an import, a deletion
   // or a forced recovery.
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
-  // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
+  // Returns the record in any state. Fails with kInvalidArgument for a bad name, and with kNotFound
+  // if no volume has the name. If etcd may have lost the record, the error is kUnavailable instead.
   Task<Result<VolumeRecord>> GetVolume(std::string name);
+  // Returns nothing if etcd has no record of that name, which does not prove that no volume has it.
+  Task<Result<std::optional<VolumeRecord>>> FindRecord(std::string name);
   Task<Result<VolumeLayout>> GetLayout(std::string name);
   // Lists are in ascending order of name. Volumes are listed in every state, and at one revision,
   // so that one which is being renamed appears exactly once.
@@ -87,6 +93,12 @@ class Catalog {
   // Returns `record` with its new revision. Revision 0 creates it. A rename also fails if the
   // new name is taken.
   Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);
+  // Commits `records` in one transaction. The new name of each is the previous name of another.
+  Task<Status> ExchangeNames(std::vector<VolumeRecord> records);
+  // UpdateVolume for a new name. It opens a catalog epoch, so a restore that undoes it is noticed.
+  Task<Result<VolumeRecord>> RenameVolume(VolumeRecord record);
+  // Deletes the record without a tombstone, so that its replicas are kept.
+  Task<Status> DropRecord(VolumeRecord record);
   // Deletes the record and gives its volume id a tombstone. Its `max_generation` is the record's
   // generation plus `later_generation_count`. With `last_seq`, the deletion is pending.
   Task<Status> RemoveVolume(VolumeRecord record, uint64_t later_generation_count = 0,

@@ -43,6 +43,13 @@ void AddEpochMutations(EventLoop& loop, CatalogEpoch epoch, Transaction& transac
   transaction.mutations.push_back({keys::GetEpochKey(epoch.id), ""});
 }
 
+void AddNextEpoch(EventLoop& loop, CatalogEpoch epoch, Revision epoch_revision,
+                  Transaction& transaction) {
+  ++epoch.number;
+  transaction.comparisons.push_back({keys::kCurrentEpoch, epoch_revision});
+  AddEpochMutations(loop, epoch, transaction);
+}
+
 Task<Status> AdvanceCatalogEpoch(KeyValueStore& store,
                                  std::optional<std::vector<std::string>> node_names) {
   Catalog catalog(store);
@@ -52,12 +59,10 @@ Task<Status> AdvanceCatalogEpoch(KeyValueStore& store,
     const Result<KeyValue> entry = co_await store.Get(keys::kCurrentEpoch);
     if (!entry) co_return std::unexpected(entry.error());
     const CatalogEpoch current = DecodeCatalogEpoch(entry->value);
-    CatalogEpoch next = node_names ? ReplaceEpochNodes(current, *node_names) : current;
+    const CatalogEpoch next = node_names ? ReplaceEpochNodes(current, *node_names) : current;
     if (node_names && next == current) break;
-    ++next.number;
     Transaction transaction;
-    transaction.comparisons.push_back({keys::kCurrentEpoch, entry->revision});
-    AddEpochMutations(store.GetLoop(), next, transaction);
+    AddNextEpoch(store.GetLoop(), next, entry->revision, transaction);
     const Result<Revision> revision = co_await store.Commit(std::move(transaction));
     if (revision) break;
     if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());

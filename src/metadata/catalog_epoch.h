@@ -2,11 +2,12 @@
 
 // How the cluster notices that etcd has gone back to an earlier state.
 //
-// A forced recovery, a change of the set of nodes and a confirmation each open a *catalog epoch*,
-// whose key stays in etcd. Stores and gateways save the latest epoch, and a store also saves its
-// latest tombstone (metadata/catalog_witness.h). A process that no longer finds one of them in etcd
-// writes a report. While a report exists, the catalog is *unconfirmed*: it permits no new attach,
-// deletion, collection or forced recovery. controller/catalog_confirmation.h removes the reports.
+// A forced recovery, a rename, a change of the set of nodes and a confirmation each open a *catalog
+// epoch*, whose key stays in etcd. Stores and gateways save the latest epoch, and a store also
+// saves its latest tombstone (metadata/catalog_witness.h). A process that no longer finds one of
+// them in etcd writes a report. While a report exists, the catalog is *unconfirmed*: it permits no
+// new attach, creation, deletion, collection or forced recovery.
+// controller/catalog_confirmation.h removes the reports.
 //
 // Invariant: a process saves only what etcd has committed, so no crash or power cut causes a
 // report.
@@ -30,6 +31,10 @@ CatalogEpoch ReplaceEpochNodes(CatalogEpoch epoch, const std::vector<std::string
 
 // Adds the mutations that make `epoch` the current one, with a new id.
 void AddEpochMutations(EventLoop& loop, CatalogEpoch epoch, Transaction& transaction);
+
+// Adds the successor of `epoch`, on the condition that keys::kCurrentEpoch is at `epoch_revision`.
+void AddNextEpoch(EventLoop& loop, CatalogEpoch epoch, Revision epoch_revision,
+                  Transaction& transaction);
 
 // Opens the next epoch, with `node_names` or else the nodes of the current epoch. It does nothing
 // below kFeatureFormatVersion, or if the current epoch has `node_names` already.

@@ -59,6 +59,8 @@ inline constexpr const char* kAuditPrefix = "/walbd/audit/";
 inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";
 // Followed by the id of a volume that was used after its deletion. See Catalog::VoidTombstone.
 inline constexpr const char* kVoidedTombstonePrefix = "/walbd/voided-tombstones/";
+// Followed by a name that replicas without a record have. See controller/name_reservations.h.
+inline constexpr const char* kReservedNamePrefix = "/walbd/reserved-names/";
 inline constexpr const char* kPublisherPrefix = "/walbd/publishers/";
 // A ProgressRecord for each node.
 inline constexpr const char* kProgressPrefix = "/walbd/progress/";

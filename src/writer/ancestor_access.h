@@ -1,19 +1,21 @@
 #pragma once
 
 #include <functional>
-#include <string>
+#include <memory>
+#include <vector>
 
-#include "base/result.h"
 #include "protocol/layout.h"
 
 namespace walbd {
 
 class AncestorCache;
 
-// Reads the layout of the volume `name` from the catalog, in any state. `done` runs on the caller's
-// event loop, and is safe to run after the caller's destruction.
+// Calls `on_members` with the members that the catalog has for `ancestor`, and after each change of
+// them, until `subscriber` expires. `on_members` runs on the caller's event loop, and is safe to
+// run after the caller's destruction.
 using LayoutLookup =
-    std::function<void(const std::string& name, Callback<Result<VolumeLayout>> done)>;
+    std::function<void(const Ancestor& ancestor, std::weak_ptr<const void> subscriber,
+                       std::function<void(const std::vector<Member>&)> on_members)>;
 
 // What a process lends to the readers of clones.
 struct AncestorAccess {

@@ -24,7 +24,15 @@ AncestorSource::AncestorSource(StoreClient& client, const VolumeLayout& clone_la
       find_layout_(std::move(find_layout)),
       on_failure_(std::move(on_failure)),
       source_(client, ancestor_.snapshot_id, ancestor_.members,
-              std::bind_front(&AncestorSource::HandleFailure, this)) {}
+              std::bind_front(&AncestorSource::HandleFailure, this)) {
+  if (!find_layout_) return;
+  find_layout_(ancestor_, lifetime_.Observe(),
+               lifetime_.Guard([this](const std::vector<Member>& members) {
+                 if (members != ancestor_.members)
+                   client_.GetLoop().CountEvent("writer.ancestor_looked_up");
+                 source_.SetMembers(members);
+               }));
+}
 
 Task<Result<BlockData>> AncestorSource::ReadBlocks(std::vector<BlockRange> ranges,
                                                    ReadPriority priority) {
@@ -62,13 +70,6 @@ Task<Status> AncestorSource::HandleFailure(SnapshotSource::Failure failure) {
   }
   ticket_renewal_time_ = loop.GetTime();
   RenewTicketIfDue();
-  if (!find_layout_) co_return Status();
-  loop.CountEvent("writer.ancestor_looked_up");
-  find_layout_(ancestor_.volume_name,
-               [this, observer = lifetime_.Observe()](Result<VolumeLayout> layout) {
-                 if (observer.expired() || !layout) return;
-                 if (layout->volume_id == ancestor_.volume_id) source_.SetMembers(layout->members);
-               });
   co_return Status();
 }
 

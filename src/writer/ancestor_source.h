@@ -9,8 +9,9 @@
 
 namespace walbd {
 
-// The SnapshotSource of one ancestor of a clone. After a failure it looks the ancestor's members
-// up, and from then on it presents tickets, which only a confined gateway needs.
+// The SnapshotSource of one ancestor of a clone. It follows the ancestor's members in the catalog,
+// so no read waits for etcd. After a failure it presents tickets, which only a confined gateway
+// needs.
 class AncestorSource {
  public:
   // `client` and `clone_layout` outlive the source. See AncestorReader for `on_failure`.
@@ -31,7 +32,7 @@ class AncestorSource {
   StoreClient& client_;
   const VolumeLayout& clone_layout_;
   const Ancestor ancestor_;
-  const LayoutLookup find_layout_;
+  const LayoutLookup find_layout_;  // It may own the watch.
   const SnapshotSource::FailureHandler on_failure_;
   SnapshotSource source_;
   TimePoint next_refresh_time_;

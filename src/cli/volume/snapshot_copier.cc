@@ -80,10 +80,11 @@ class BatchQueue {
 SnapshotCopier::SnapshotCopier(ClusterClient& client, const VolumeLayout& layout,
                                SnapshotRecord snapshot)
     : client_(client),
+      volume_id_(layout.volume_id),
       volume_name_(layout.name),
       snapshot_(std::move(snapshot)),
       source_(client.GetAccess().stores, layout, snapshot_.id,
-              {MakeLayoutLookup(client.GetAccess().metadata, lookups_)},
+              {MakeLayoutLookup(client.GetAccess().metadata)},
               std::bind_front(&SnapshotCopier::HandleFailure, this)) {}
 
 // It keeps the members if etcd does not answer.
@@ -97,8 +98,7 @@ Task<Status> SnapshotCopier::HandleFailure(SnapshotSource::Failure failure) {
   }
   if (now < next_refresh_time_) co_return Status();
   next_refresh_time_ = now + kMemberRefreshInterval;
-  Catalog catalog(client_.GetAccess().metadata);
-  const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name_);
+  const Result<VolumeRecord> record = co_await tracker_.FindVolume(volume_id_, volume_name_);
   if (!record && record.error().code != ErrorCode::kNotFound) co_return Status();
   if (!record || !record->layout.settings.snapshots.HasId(snapshot_.id)) {
     co_return MakeError(ErrorCode::kNotFound, "snapshot {} of volume {} was deleted",

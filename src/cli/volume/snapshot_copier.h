@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/cluster_client.h"
+#include "metadata/volume_tracker.h"
 #include "protocol/block_ranges.h"
 #include "writer/snapshot_content.h"
 
@@ -35,9 +36,10 @@ class SnapshotCopier {
   Task<Status> HandleFailure(SnapshotSource::Failure failure);
 
   ClusterClient& client_;
+  VolumeTracker tracker_{client_.GetAccess().metadata};
+  const uint64_t volume_id_;
   const std::string volume_name_;
   const SnapshotRecord snapshot_;
-  TaskGroup lookups_;
   SnapshotContent source_;
   TimePoint next_refresh_time_;
   TimePoint last_batch_time_;  // No request runs while a handler blocks.

@@ -32,7 +32,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
     WriterOptions options{.layout = layout,
                           .owner_name = identity.IsNamedGateway() ? identity.name : owner_name,
                           .expects_writes = !is_read_only};
-    options.ancestor_access.find_layout = MakeLayoutLookup(client_.GetAccess().metadata, lookups_);
+    options.ancestor_access.find_layout = MakeLayoutLookup(client_.GetAccess().metadata);
     options.rollback_id = rollback_id;
     options.on_attached = [this] {
       is_attached_ = true;

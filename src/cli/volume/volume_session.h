@@ -42,7 +42,6 @@ class VolumeSession {
   Status status_;
   bool is_attached_ = false;
   Condition changed_;
-  TaskGroup lookups_;
   std::unique_ptr<Writer> writer_;
   TaskGroup tasks_;
   std::unique_ptr<BackgroundLoopRunner> background_runner_;

@@ -243,7 +243,6 @@ Task<> CloneOperator::FlattenWithInterruptions(CheckedVolume& volume) {
 
 Task<std::vector<uint8_t>> CloneOperator::ReadVolume(VolumeLayout layout) {
   Host& admin = cluster_.GetAdmin();
-  TaskGroup lookups;
   for (;; co_await Sleep(admin.GetProcess(), kOperatorRetryDelay)) {
     std::optional<Result<BufferList>> data;
     Condition finished(admin.GetProcess());
@@ -252,7 +251,7 @@ Task<std::vector<uint8_t>> CloneOperator::ReadVolume(VolumeLayout layout) {
       finished.NotifyAll();
     };
     WriterOptions options{.layout = layout, .owner_name = admin.GetName()};
-    options.ancestor_access.find_layout = MakeLayoutLookup(admin.GetMetadata(), lookups);
+    options.ancestor_access.find_layout = MakeLayoutLookup(admin.GetMetadata());
     std::unique_ptr<Writer> writer;
     options.on_attached = [&] { writer->Read(0, writer->GetSize(), finish); };
     options.on_stopped = [&](Error error) { finish(std::unexpected(std::move(error))); };

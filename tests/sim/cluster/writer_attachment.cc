@@ -20,7 +20,7 @@ class WriterAttachment final : public Attachment {
     options.on_layout_refresh_needed = [this] {
       if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
     };
-    options.ancestor_access.find_layout = MakeLayoutLookup(gateway.GetMetadata(), lookups_);
+    options.ancestor_access.find_layout = MakeLayoutLookup(gateway.GetMetadata());
     tasks_.Spawn(CreateWriter(std::move(options)));
   }
 
@@ -65,7 +65,6 @@ class WriterAttachment final : public Attachment {
   Host& gateway_;
   std::string volume_name_;
   Catalog catalog_;
-  TaskGroup lookups_;
   std::unique_ptr<Writer> writer_;
   Callback<> on_released_;  // Set only before the writer exists.
   Callback<Error> on_stopped_;

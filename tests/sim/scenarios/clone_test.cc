@@ -105,7 +105,7 @@ TEST_P(CloneTest, P9CloneFindsAParentWhoseReplicasHaveAllMoved) {
     ASSERT_TRUE(moved) << moved.error().message;
     scenario.RunFor(10s);
   }
-  EXPECT_EQ(scenario.GetEventCount("writer.ancestor_looked_up"), 0);
+  scenario.GetMetadataServer().SetDown(true);
   scenario.ReadAllBlocks(client);
   EXPECT_GT(scenario.GetEventCount("writer.ancestor_looked_up"), 0);
 }
