@@ -48,6 +48,7 @@ test_packages=(
   clang-tidy-19
   cryptsetup-bin
   curl
+  dmsetup
   e2fsprogs
   etcd-client
   faketime

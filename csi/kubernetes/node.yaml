@@ -1,4 +1,4 @@
-# Each node runs the packaged walbd-gateway service, and has the module nbd loaded.
+# Each node runs the packaged walbd-gateway service, and has the modules nbd, loop and dm_snapshot loaded.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata: {name: walbd-csi-node}

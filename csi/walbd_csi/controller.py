@@ -18,6 +18,7 @@ BLOCK_SIZE = 4096
 DEFAULT_SIZE = 1 << 30
 MAX_NAME_LENGTH = 60  # A snapshot's id has two names, and at most 128 characters.
 CLONE_SNAPSHOT_PREFIX = "csi-clone-"  # It exists while a volume is copied from another.
+MAX_ANCESTOR_COUNT = 4  # The snapshots of a volume that has as many cannot be cloned.
 SOURCE_LABEL = "csi.walbd/source"
 MIGRATABLE_LABEL = "csi.walbd/migratable"
 LIMIT_PARAMETERS = ("iops", "iops_burst", "bandwidth_bytes", "bandwidth_burst_bytes")
@@ -112,17 +113,14 @@ class ControllerService:
             fields["labels"][SOURCE_LABEL] = snapshot_id
         with self._locks.hold(name):
             volume = self._find_volume(name) or {}
-            if not volume or volume["state"] == "creating":
-                min_bytes = 0
-                if snapshot_path:
-                    method = "PUT" if source.HasField("volume") else "GET"
-                    min_bytes = self._api.call(method, snapshot_path)["size_bytes"]
-                    fields["source"] = dict(zip(("volume", "snapshot"), snapshot_id.split("/")))
-                fields["size_bytes"] = choose_size(capacity, min_bytes)
-                volume = self._api.call("PUT", get_volume_path(name), fields)
+            if source.HasField("volume") and (not volume or volume["state"] == "creating"):
+                volume = self._clone_volume(name, snapshot_id, capacity, fields, is_new=not volume)
+            elif not volume or volume["state"] == "creating":
+                volume = self._put_volume(name, snapshot_id, capacity, fields)
             self._check_existing_volume(volume, capacity, fields)
-            if source.HasField("volume") or request.parameters.get("flatten") == "true":
-                self._api.call("POST", get_volume_path(name) + "/flatten")
+            if (source.HasField("volume") or request.parameters.get("flatten") == "true"
+                    or not volume["snapshot_names"] and self._has_max_depth(volume)):
+                self._flatten_new_volume(name)
             if snapshot_path and source.HasField("volume"):
                 self._api.call("DELETE", snapshot_path)
         return {"volume": {"volume_id": name, "capacity_bytes": volume["size_bytes"],
@@ -134,13 +132,16 @@ class ControllerService:
             return {}
         path = get_volume_path(request.volume_id)
         with self._locks.hold(request.volume_id):
-            volume = self._find_volume(request.volume_id) or {"snapshot_names": []}
+            volume = self._find_volume(request.volume_id) or {"snapshot_names": [], "labels": {}}
             names = [name for name in volume["snapshot_names"]
                      if not name.startswith(CLONE_SNAPSHOT_PREFIX)]
             if names:  # Kubernetes expects them to outlive their volume.
                 raise CsiError(StatusCode.FAILED_PRECONDITION,
                                f"deleting {request.volume_id} would delete its snapshots {names}")
             self._api.call("DELETE", path)
+            source_id = volume["labels"].get(SOURCE_LABEL, "")
+            if source_id.endswith(f"/{CLONE_SNAPSHOT_PREFIX}{request.volume_id}"):
+                self._delete_clone_snapshot(source_id)  # The creation may not have finished.
         return {}
 
     def validate_volume_capabilities(self, request: Message) -> Json:
@@ -221,6 +222,7 @@ class ControllerService:
                 if volume["name"] != volume_id:
                     raise CsiError(StatusCode.ALREADY_EXISTS,
                                    f"{name} is a snapshot of {volume['name']}")
+            self._make_clonable(volume_id, name)
             snapshot = self._api.call("PUT", get_snapshot_path(snapshot_id))
         return {"snapshot": {"snapshot_id": snapshot_id, "source_volume_id": volume_id,
                              "size_bytes": snapshot["size_bytes"],
@@ -232,6 +234,52 @@ class ControllerService:
         with ignore_errors(StatusCode.NOT_FOUND):
             self._api.call("DELETE", get_snapshot_path(request.snapshot_id))
         return {}
+
+    def _put_volume(self, name: str, snapshot_id: str, capacity: Message, fields: Json) -> Json:
+        min_bytes = 0
+        if snapshot_id:
+            min_bytes = self._api.call("GET", get_snapshot_path(snapshot_id))["size_bytes"]
+            fields["source"] = dict(zip(("volume", "snapshot"), snapshot_id.split("/")))
+        fields["size_bytes"] = choose_size(capacity, min_bytes)
+        return self._api.call("PUT", get_volume_path(name), fields)
+
+    def _clone_volume(self, name: str, snapshot_id: str, capacity: Message, fields: Json,
+                      is_new: bool) -> Json:
+        """`snapshot_id` is the temporary snapshot of the source."""
+        if is_new:  # The snapshot of an earlier request would have outdated content.
+            self._api.call("DELETE", get_snapshot_path(snapshot_id))
+        self._make_clonable(*snapshot_id.split("/"))
+        try:
+            self._api.call("PUT", get_snapshot_path(snapshot_id))
+            return self._put_volume(name, snapshot_id, capacity, fields)
+        except CsiError as error:
+            if error.code != StatusCode.UNAVAILABLE:  # The caller does not repeat the request.
+                self._delete_clone_snapshot(snapshot_id)
+            raise
+
+    def _delete_clone_snapshot(self, snapshot_id: str) -> None:
+        """Keeps a snapshot that has a clone."""
+        with ignore_errors(StatusCode.NOT_FOUND, StatusCode.FAILED_PRECONDITION):
+            self._api.call("DELETE", get_snapshot_path(snapshot_id))
+
+    def _flatten_new_volume(self, name: str) -> None:
+        try:
+            self._api.call("POST", get_volume_path(name) + "/flatten")
+        except CsiError as error:  # After any other code, the caller would forget the volume.
+            raise CsiError(StatusCode.UNAVAILABLE, str(error)) from None
+
+    def _has_max_depth(self, volume: Json) -> bool:
+        for _ in range(MAX_ANCESTOR_COUNT - 1):
+            if not volume["parent"]:
+                return False
+            volume = self._api.call("GET", get_volume_path(volume["parent"]["volume"]))
+        return volume["parent"] is not None
+
+    def _make_clonable(self, volume_id: str, snapshot_name: str) -> None:
+        """Fails if a new snapshot could never be restored, because older ones prevent a flatten."""
+        volume = self._api.call("GET", get_volume_path(volume_id))
+        if snapshot_name not in volume["snapshot_names"] and self._has_max_depth(volume):
+            self._api.call("POST", get_volume_path(volume_id) + "/flatten")
 
     def _find_volume(self, name: str) -> Json | None:
         with ignore_errors(StatusCode.NOT_FOUND):

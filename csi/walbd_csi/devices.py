@@ -1,22 +1,43 @@
 """The block devices of this node, through `walbd volume map`."""
 
+import contextlib
 import json
 import logging
+import re
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from grpc import StatusCode
 
 from .common import ATTACHMENT_PREFIX, CsiError, Json, convert_error
+from .file_systems import list_mounts
+from .stacked_devices import SYSFS_DIRECTORY, ensure_guard, read_attribute
 
 SECTOR_SIZE = 4096
 PROBE_TIMEOUT_SECONDS = 5
 PROBE_INTERVAL_SECONDS = 10
-# How `volume map` reports a device whose attachment, grant or volume is gone.
-LOST_VOLUME_CODES = (StatusCode.FAILED_PRECONDITION, StatusCode.PERMISSION_DENIED,
-                     StatusCode.NOT_FOUND)
+
+
+@contextlib.contextmanager
+def hold_device(mapping: Json) -> Iterator[str]:
+    """Yields the path of the mapping's device, which leads to no other volume until the exit."""
+    device = mapping["device"]
+    with open(device, "rb"):
+        export_name = read_attribute(SYSFS_DIRECTORY / Path(device).name / "backend")
+        if not {mapping["name"], mapping["attachment"]} <= set(re.split(r"[^\w.-]", export_name)):
+            raise CsiError(StatusCode.FAILED_PRECONDITION,
+                           f"{device} no longer has volume {mapping['name']}")
+        yield device
+
+
+def restore_guard(mapping: Json) -> None:
+    """The driver of release 0.4 staged raw volumes without one."""
+    with hold_device(mapping) as device:
+        if all(mount.source != device for mount in list_mounts()):
+            ensure_guard(device, SECTOR_SIZE)
 
 
 class Devices:
@@ -53,10 +74,11 @@ class Devices:
     def monitor_devices(self) -> None:
         """Fails the I/O of fenced devices, whose pods and mounts could never end otherwise."""
         for mapping in self.list_mappings():  # The keepers have died with the previous container.
-            try:
-                self.refresh_mapping(mapping)
-            except CsiError as error:
-                logging.warning("%s: %s", mapping["device"], error)
+            for restore in (restore_guard, self.refresh_mapping):
+                try:
+                    restore(mapping)
+                except (CsiError, OSError) as error:
+                    logging.warning("%s: %s", mapping["device"], error)
         while True:
             time.sleep(PROBE_INTERVAL_SECONDS - PROBE_TIMEOUT_SECONDS)
             try:
@@ -72,7 +94,6 @@ class Devices:
                  "iflag=direct"], stderr=subprocess.DEVNULL)
         time.sleep(PROBE_TIMEOUT_SECONDS)
         self._probes = {path: probe for path, probe in self._probes.items() if probe.poll() is None}
-        # Both signs are needed: a loss of etcd hides a volume that still works.
         for mapping in self.list_mappings():
             if mapping not in mappings or mapping["device"] not in self._probes:
                 continue
@@ -80,8 +101,11 @@ class Devices:
                 self.refresh_mapping(mapping)
             except CsiError as error:
                 logging.warning("the I/O of %s waits: %s", mapping["device"], error)
-                if error.code in LOST_VOLUME_CODES and mapping in self.list_mappings():
-                    self._run_walbd("unmap", mapping["name"], "--force")
+                try:
+                    self._run_walbd("unmap", mapping["name"], "--force", "--if-fenced")
+                    logging.warning("%s is fenced, so its I/O fails", mapping["device"])
+                except CsiError as refusal:
+                    logging.warning("%s is kept: %s", mapping["device"], refusal)
 
     def _run_walbd(self, *arguments: str) -> Any:
         result = subprocess.run([*self._command, *arguments, "--json"], capture_output=True,

@@ -1,5 +1,6 @@
 """CSI's node service. The kernel's devices and mounts are its only state."""
 
+import logging
 import os
 import stat
 from pathlib import Path
@@ -7,10 +8,59 @@ from pathlib import Path
 from grpc import StatusCode
 
 from .common import FILE_SYSTEM_TYPES, CsiError, Json, VolumeLocks, require_fields, require_name
-from .devices import Devices
-from .file_systems import (find_mount, format_if_blank, grow_file_system, mount_device, run_program,
-                           unmount)
+from .devices import SECTOR_SIZE, Devices, hold_device
+from .file_systems import (Mount, find_mount, format_if_blank, grow_file_system, mount_device,
+                           run_program, unmount)
 from .messages import BYTES_UNIT, INODES_UNIT, Message, NodeFeature
+from .stacked_devices import (create_overlay, ensure_guard, get_overlay_path, grow_guards,
+                              remove_stacked_devices)
+
+
+def is_mounted_from(mount: Mount | None, device: str) -> bool:
+    return mount is not None and mount.source in (device, get_overlay_path(device))
+
+
+def stage_file_system(mapping: Json, path: Path, file_system_type: str, options: list[str]) -> None:
+    device = mapping["device"]
+    if mount := find_mount(path):
+        if not is_mounted_from(mount, device) or mount.file_system_type != file_system_type:
+            raise CsiError(StatusCode.ALREADY_EXISTS,
+                           f"{path} has {mount.source} mounted as {mount.file_system_type}")
+    elif not mapping["read_only"]:
+        format_if_blank(device, file_system_type)
+        mount_device(device, path, file_system_type, options)
+    else:
+        try:
+            mount_device(device, path, file_system_type, [*options, "ro"])
+        except CsiError as error:
+            # A copy of a mounted file system lacks synced data until its journal is replayed.
+            logging.info("%s is mounted through an overlay, because %s", device, error)
+            mount_device(create_overlay(device, path.parent), path, file_system_type,
+                         [*options, "ro"])
+    grow_file_system(device)  # A clone may be larger than its source.
+
+
+def publish_raw_device(mapping: Json, target: Path, is_read_only: bool) -> None:
+    guard = ensure_guard(mapping["device"], SECTOR_SIZE)
+    # The flag of a read-only mount does not apply to a device.
+    source = guard if is_read_only and not mapping["read_only"] else mapping["device"]
+    if find_mount(target) and target.stat().st_rdev == os.stat(source).st_rdev:
+        return
+    unmount(target)
+    target.touch()
+    run_program("mount", "--bind", source, target)
+
+
+def publish_file_system(mapping: Json, staging_path: Path, target: Path) -> None:
+    # Otherwise the pod would write to the node's own disk.
+    if not is_mounted_from(find_mount(staging_path), mapping["device"]):
+        raise CsiError(StatusCode.FAILED_PRECONDITION, f"{mapping['name']} is not staged")
+    mount = find_mount(target)
+    if mount and not is_mounted_from(mount, mapping["device"]):
+        raise CsiError(StatusCode.ALREADY_EXISTS, f"{target} has {mount.source} mounted")
+    if not mount:
+        target.mkdir(exist_ok=True)
+        run_program("mount", "--bind", staging_path, target)
 
 
 class NodeService:
@@ -35,27 +85,23 @@ class NodeService:
         if file_system_type not in FILE_SYSTEM_TYPES:
             raise CsiError(StatusCode.INVALID_ARGUMENT, f"unknown fs_type {file_system_type}")
         with self._locks.hold(name):
-            device = self._devices.map_volume(name, request.publish_context.get("attachment", ""),
-                                              is_read_only)["device"]
-            if request.volume_capability.HasField("block"):
-                return {}
-            mount = find_mount(path)
-            if mount and (mount.source, mount.file_system_type) != (device, file_system_type):
-                raise CsiError(StatusCode.ALREADY_EXISTS,
-                               f"{path} has {mount.source} mounted as {mount.file_system_type}")
-            if not mount and not is_read_only:
-                format_if_blank(device, file_system_type)
-            if not mount:
-                mount_device(device, path, file_system_type,
-                             [*settings.mount_flags, *(["ro"] if is_read_only else [])])
-            grow_file_system(device)  # A clone may be larger than its source.
+            attachment = request.publish_context.get("attachment", "")
+            mapping = {"name": name, "attachment": attachment, "read_only": is_read_only,
+                       **self._devices.map_volume(name, attachment, is_read_only)}
+            with hold_device(mapping) as device:
+                if request.volume_capability.HasField("block"):
+                    ensure_guard(device, SECTOR_SIZE)
+                else:
+                    stage_file_system(mapping, path, file_system_type, list(settings.mount_flags))
         return {}
 
     def node_unstage_volume(self, request: Message) -> Json:
         require_fields(request, "volume_id", "path")
         with self._locks.hold(request.volume_id):
             unmount(Path(request.path))
-            if self._devices.find_mapping(request.volume_id):
+            if mapping := self._devices.find_mapping(request.volume_id):
+                with hold_device(mapping) as device:
+                    remove_stacked_devices(device)
                 self._devices.unmap_volume(request.volume_id)
         return {}
 
@@ -63,18 +109,16 @@ class NodeService:
         require_fields(request, "volume_id", "target_path", "volume_capability",
                        "staging_target_path")
         target = Path(request.target_path)
-        is_block = request.volume_capability.HasField("block")
         with self._locks.hold(request.volume_id):
             mapping = self._devices.find_mapping(request.volume_id)
-            staged = find_mount(Path(request.staging_target_path))
-            # Otherwise the pod would write to the node's own disk.
-            if not mapping or not (is_block or staged and staged.source == mapping["device"]):
+            if not mapping:
                 raise CsiError(StatusCode.FAILED_PRECONDITION, f"{request.volume_id} is not staged")
-            if not find_mount(target):
-                target.parent.mkdir(parents=True, exist_ok=True)
-                target.touch() if is_block else target.mkdir(exist_ok=True)
-                run_program("mount", "--bind",
-                            mapping["device"] if is_block else request.staging_target_path, target)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            with hold_device(mapping):
+                if request.volume_capability.HasField("block"):
+                    publish_raw_device(mapping, target, request.readonly)
+                else:
+                    publish_file_system(mapping, Path(request.staging_target_path), target)
             if request.readonly:
                 run_program("mount", "-o", "remount,bind,ro", target)
         return {}
@@ -94,7 +138,9 @@ class NodeService:
             size = self._devices.refresh_mapping(mapping)["size_bytes"]
             if size < request.capacity_range.required_bytes:
                 raise CsiError(StatusCode.OUT_OF_RANGE, f"the volume has only {size} bytes")
-            grow_file_system(mapping["device"])
+            with hold_device(mapping) as device:
+                grow_guards(device)
+                grow_file_system(device)
         return {"capacity_bytes": size}
 
     def node_get_volume_stats(self, request: Message) -> Json:

@@ -5,9 +5,8 @@
 #include "io/tls/credentials.h"
 
 namespace walbd {
-namespace {
 
-bool IsHidden(const VolumeStatus& volume) {
+bool IsHiddenFromProcess(const VolumeStatus& volume) {
   const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
   if (!credentials) return false;
   const PeerIdentity& identity = credentials->GetIdentity();
@@ -20,11 +19,9 @@ bool IsHidden(const VolumeStatus& volume) {
          (is_handed_over || !IsGatewayGranted(settings, volume.ownership, identity.name));
 }
 
-}  // namespace
-
 Task<Result<ClusterStatus>> GetVisibleClusterStatus(ClusterAccess cluster) {
   Result<ClusterStatus> status = co_await GetClusterStatus(cluster);
-  if (status && std::erase_if(status->volumes, IsHidden) > 0) {
+  if (status && std::erase_if(status->volumes, IsHiddenFromProcess) > 0) {
     status->health = GetServiceHealth(*status);
   }
   co_return status;
@@ -32,7 +29,7 @@ Task<Result<ClusterStatus>> GetVisibleClusterStatus(ClusterAccess cluster) {
 
 Task<Result<VolumeStatus>> GetVisibleVolumeStatus(ClusterAccess cluster, std::string name) {
   Result<VolumeStatus> volume = co_await GetVolumeStatus(cluster, name);
-  if (!volume || !IsHidden(*volume)) co_return volume;
+  if (!volume || !IsHiddenFromProcess(*volume)) co_return volume;
   co_return MakeError(ErrorCode::kPermissionDenied, "volume {} is not granted to gateway {}", name,
                       tls::GetProcessCredentials()->GetIdentity().name);
 }

@@ -10,6 +10,7 @@
 
 namespace walbd {
 
+bool IsHiddenFromProcess(const VolumeStatus& volume);
 Task<Result<ClusterStatus>> GetVisibleClusterStatus(ClusterAccess cluster);
 // Fails with kPermissionDenied for a hidden volume.
 Task<Result<VolumeStatus>> GetVisibleVolumeStatus(ClusterAccess cluster, std::string name);

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -87,6 +88,9 @@ void KeepDeviceConnected(Mapping mapping) {
     pollfd request{.fd = mapping.socket.Get(), .events = POLLRDHUP, .revents = 0};
     if (::poll(&request, 1, kKeeperPollMilliseconds) > 0) mapping.socket = FileDescriptor();
   }
+  // The kernel's disconnect waits for a sender that blocks on a full socket, and holds the lock of
+  // all NBD commands meanwhile.
+  if (mapping.socket.IsValid()) ::shutdown(mapping.socket.Get(), SHUT_RDWR);
 }
 
 Status StartKeeperProcess(Mapping mapping) {

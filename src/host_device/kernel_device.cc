@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <linux/nbd-netlink.h>
+#include <linux/nbd.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 
@@ -165,6 +166,12 @@ Status KernelDevice::Grow(uint64_t size_bytes) const {
   if (size_bytes <= ReadSize()) return {};
   return ChangeDevice(*this, NBD_CMD_RECONFIGURE, [size_bytes](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size_bytes);
+  });
+}
+
+Status KernelDevice::SetDisconnectOnClose(bool is_enabled) const {
+  return ChangeDevice(*this, NBD_CMD_RECONFIGURE, [is_enabled](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, is_enabled ? NBD_CFLAG_DISCONNECT_ON_CLOSE : 0);
   });
 }
 

@@ -36,8 +36,13 @@ struct KernelDevice {
   Status OfferSocket(const FileDescriptor& socket) const;
   // Does nothing unless `size_bytes` is larger than the device.
   Status Grow(uint64_t size_bytes) const;
-  // Fails its outstanding and later requests.
+  // While it is enabled, the last close disconnects the device. It fails for a disconnected device,
+  // except on kernels that let OfferSocket connect one again.
+  Status SetDisconnectOnClose(bool is_enabled) const;
+  // Fails its outstanding and later requests. The device keeps its index until its last close.
   Status Disconnect() const;
+
+  bool operator==(const KernelDevice&) const = default;
 
   uint32_t index = 0;
   std::string export_name;

@@ -8,9 +8,10 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.csi import (BLOCK, DRIVER_DIRECTORY, FILE_SYSTEM, GUEST_PATHS, GUEST_PROGRAMS,
-                         MIGRATABLE_BLOCK, CsiClient, get_status_name)
+                         MIGRATABLE_BLOCK, AccessMode, CsiClient, get_status_name)
 from harness.host_guest import HostGuest
 from harness.processes import start_child, stop_child
+from harness.snapshots import list_snapshots
 from harness.volume import connect
 
 # Passes the connections of the guest's port 1 to the driver's socket.
@@ -139,38 +140,140 @@ def test_migration_has_two_attachments(cluster, csi):
     assert destination.pread(1, 0) == b"b"
 
 
-def test_node_stages_expands_and_releases_a_fenced_volume(new_cluster, directory, resources):
-    cluster = new_cluster
-    port = cluster.base_port + 7
-    host = resources.enter_context(contextlib.closing(HostGuest(
-        cluster, directory, GUEST_PROGRAMS, GUEST_PATHS,
-        network_options=f",hostfwd=tcp:127.0.0.1:{port}-:1")))
-    host.set_up()
-    host.run(f"""
-        echo '{FORWARDER}' >/tmp/forwarder.py
-        {DRIVER_DIRECTORY}/walbd-csi --socket /tmp/csi.sock --walbd {host.executable} \\
-            --gateway-config {cluster.get_config_path("gateway0")} >/dev/console 2>&1 &
-        until [ -e /tmp/csi.sock ]; do kill -0 $!; sleep 0.1; done
-        nc -ll -p 1 -e python3 /tmp/forwarder.py >/dev/null 2>&1 &""")
-    controller = start_controller_service(cluster, directory, resources)
-    node = CsiClient(f"127.0.0.1:{port}")
+def test_refused_clone_leaves_no_snapshot_and_no_outdated_content(cluster, csi):
+    source = {"volume_content_source": {"volume": {"id": "base"}}}
+    csi.create_volume("base", MIB, BLOCK)
+    assert csi.get_failure("CreateVolume", name="copy", volume_capabilities=[BLOCK], **source,
+                           capacity_range={"required_bytes": 1 << 40}) == "RESOURCE_EXHAUSTED"
+    assert list_snapshots(cluster, "base") == []
+    cluster.run("snapshot", "create", "base", "csi-clone-copy")  # As a killed driver leaves it.
+    open_volume(cluster, csi, "base", "gateway0").pwrite(b"new", 0)
+    csi.create_volume("copy", MIB, BLOCK, **source)
+    assert open_volume(cluster, csi, "copy", "gateway0").pread(3, 0) == b"new"
+    assert list_snapshots(cluster, "base") == []
+
+
+def test_every_confirmed_snapshot_can_be_restored(cluster, csi):
+    def restore_snapshot(source_name, name):
+        snapshot = csi.call("CreateSnapshot", name=name, source_volume_id=source_name).snapshot
+        csi.create_volume(name, MIB, volume_content_source={
+            "snapshot": {"id": snapshot.snapshot_id}})
+
+    csi.create_volume("claim0", MIB)
+    open_volume(cluster, csi, "claim0", "gateway0").pwrite(b"kept", 0)
+    for index in range(5):
+        restore_snapshot(f"claim{index}", f"claim{index + 1}")
+    for name in ("deep0", "deep1"):  # They have four ancestors, as release 0.4 left them.
+        cluster.run("volume", "clone", "claim3", name, "--snapshot", "claim4")
+    restore_snapshot("deep0", "restored")
+    for name in ("claim5", "restored"):
+        assert open_volume(cluster, csi, name, "gateway0").pread(4, 0) == b"kept"
+    cluster.run("snapshot", "create", "deep1", "old")
+    assert csi.get_failure("CreateSnapshot", name="new", source_volume_id="deep1") == (
+        "FAILED_PRECONDITION")
+
+
+class KubernetesNode:
+    """The node service in a guest, and the calls of a kubelet."""
+
+    def __init__(self, cluster, directory, resources):
+        port = cluster.base_port + 7
+        self.host = host = resources.enter_context(contextlib.closing(HostGuest(
+            cluster, directory, GUEST_PROGRAMS, GUEST_PATHS,
+            network_options=f",hostfwd=tcp:127.0.0.1:{port}-:1")))
+        host.set_up()
+        host.run(f"""
+            echo '{FORWARDER}' >/tmp/forwarder.py
+            {DRIVER_DIRECTORY}/walbd-csi --socket /tmp/csi.sock --walbd {host.executable} \\
+                --gateway-config {cluster.get_config_path("gateway0")} >/dev/console 2>&1 &
+            until [ -e /tmp/csi.sock ]; do kill -0 $!; sleep 0.1; done
+            nc -ll -p 1 -e python3 /tmp/forwarder.py >/dev/null 2>&1 &""")
+        self.controller = start_controller_service(cluster, directory, resources)
+        self.service = CsiClient(f"127.0.0.1:{port}")
+
+    def attach_volume(self, name, capability, is_read_only=False):
+        fields = {"volume_id": name, "staging_target_path": f"/staged/{name}",
+                  "volume_capability": capability}
+        node = self.service
+        assert node.get_failure("NodePublishVolume", target_path=f"/pods/{name}", **fields) == (
+            "FAILED_PRECONDITION")
+        context = self.controller.publish_volume(name, node.call("NodeGetInfo").node_id, capability)
+        node.call_twice("NodeStageVolume", publish_context=context, **fields)
+        node.call_twice("NodePublishVolume", target_path=f"/pods/{name}", readonly=is_read_only,
+                        **fields)
+
+    def detach_volume(self, name):
+        self.service.call_twice("NodeUnpublishVolume", volume_id=name, path=f"/pods/{name}")
+        self.service.call_twice("NodeUnstageVolume", volume_id=name, path=f"/staged/{name}")
+        self.controller.call("ControllerUnpublishVolume", volume_id=name)
+
+
+@pytest.fixture
+def kubernetes_node(new_cluster, directory, resources):
+    return KubernetesNode(new_cluster, directory, resources)
+
+
+def test_path_of_a_fenced_raw_volume_reaches_no_other_volume(kubernetes_node):
+    node, write = kubernetes_node, "dd if=/dev/zero bs=4K count=1 oflag=direct conv=notrunc"
+    for name in ("first", "second"):
+        node.controller.create_volume(name, MIB, BLOCK)
+    node.attach_volume("first", BLOCK)
+    node.controller.call("ControllerUnpublishVolume", volume_id="first", node_id="gateway0")
+    node.host.run(f"! {write} of=/pods/first")
+    node.attach_volume("second", BLOCK, is_read_only=True)
+    node.host.run("head -c 1 /pods/second")
+    for name in ("first", "second"):
+        node.host.run(f"! {write} of=/pods/{name}")
+    node.host.run("! head -c 1 /pods/first")
+    node.detach_volume("first")
+    assert "first" not in node.host.run("walbd volume list-mapped")
+
+
+def test_device_keeps_its_index_while_it_is_formatted(new_cluster, kubernetes_node):
+    node = kubernetes_node
+    node.controller.create_volume("files", 8 * MIB)
+    new_cluster.run("volume", "create", "other", "--size=8M")
+    # Another volume is mapped just before mkfs opens the path.
+    node.host.run("""
+        program=$(which mkfs.ext4)
+        mv $program /tmp/mkfs.ext4
+        cat >$program <<'END'
+#!/bin/sh
+walbd volume unmap files --force
+walbd volume map other --gateway gateway0 >/tmp/other
+exec /tmp/mkfs.ext4 "$@"
+END
+        chmod +x $program""")
+    context = node.controller.publish_volume("files", "gateway0")
+    assert node.service.get_failure(
+        "NodeStageVolume", volume_id="files", staging_target_path="/staged/files",
+        volume_capability=FILE_SYSTEM, publish_context=context) == "INTERNAL"
+    node.host.run("cmp -n 65536 $(grep /dev/nbd /tmp/other) /dev/zero")
+
+
+def test_snapshot_of_a_mounted_file_system_is_staged_read_only(kubernetes_node):
+    node = kubernetes_node
+    read_only = {"mount": {}, "access_mode": {"type": AccessMode.MULTI_NODE_READER_ONLY}}
+    node.controller.create_volume("source", 16 * MIB)
+    node.attach_volume("source", FILE_SYSTEM)
+    node.host.run("echo saved | dd of=/pods/source/file conv=fsync")
+    node.controller.call("CreateSnapshot", name="saved", source_volume_id="source")
+    node.controller.create_volume("restored", 16 * MIB, read_only,
+                                  volume_content_source={"snapshot": {"id": "source/saved"}})
+    node.attach_volume("restored", read_only)
+    assert node.host.run("cat /pods/restored/file") == "saved\n"
+    node.host.run("! touch /pods/restored/new")
+    node.detach_volume("restored")
+    assert "restored" not in node.host.run("walbd volume list-mapped")
+
+
+def test_node_stages_expands_and_releases_a_fenced_volume(new_cluster, kubernetes_node):
+    cluster, host = new_cluster, kubernetes_node.host
+    controller, node = kubernetes_node.controller, kubernetes_node.service
+    attach, detach = kubernetes_node.attach_volume, kubernetes_node.detach_volume
 
     def get_total_bytes(name):
         return node.call("NodeGetVolumeStats", volume_id=name, path=f"/pods/{name}").usage[0].total
-
-    def attach(name, capability):
-        fields = {"volume_id": name, "staging_target_path": f"/staged/{name}",
-                  "volume_capability": capability}
-        assert node.get_failure("NodePublishVolume", target_path=f"/pods/{name}", **fields) == (
-            "FAILED_PRECONDITION")
-        context = controller.publish_volume(name, node.call("NodeGetInfo").node_id, capability)
-        node.call_twice("NodeStageVolume", publish_context=context, **fields)
-        node.call_twice("NodePublishVolume", target_path=f"/pods/{name}", **fields)
-
-    def detach(name):
-        node.call_twice("NodeUnpublishVolume", volume_id=name, path=f"/pods/{name}")
-        node.call_twice("NodeUnstageVolume", volume_id=name, path=f"/staged/{name}")
-        controller.call("ControllerUnpublishVolume", volume_id=name)
 
     controller.create_volume("files", 32 * MIB)
     attach("files", FILE_SYSTEM)

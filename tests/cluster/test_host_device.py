@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import shutil
 import time
 
 import pytest
@@ -121,3 +122,68 @@ def test_mapping_is_exclusive_repeatable_and_fenced(host, new_cluster):
         walbd volume unmap volume0
         walbd volume unmap volume0""")
     assert list_attachments(cluster) == ["pod"]
+
+
+def test_map_spares_the_attachment_of_another_host(host, new_cluster):
+    name = "map-" + "0" * 36
+    new_cluster.run("attachment", "create", "volume0", name, "--gateway=gateway1")
+    # Hosts have the same socket path, so the command reaches its local gateway.
+    local, remote = (new_cluster.directory / gateway for gateway in ("gateway0", "gateway1"))
+    host.run(f"mkdir -p {remote}; ln -s {local}/nbd.sock {remote}/nbd.sock")
+    assert "another host" in host.run("! walbd volume map volume0 --gateway gateway1")
+    assert list_attachments(new_cluster) == [name]
+
+
+def test_open_device_is_unmapped_only_by_force_and_then_not_returned(host, new_cluster):
+    new_cluster.run("attachment", "create", "volume0", "pod", "--gateway=gateway0")
+    command = f"{MAP} --attachment pod"
+    device = host.run(command).strip()
+    read = f"dd if={device} of=/dev/null count=1 iflag=direct"
+    host.run(f"{{ sleep 1000 >/dev/null 2>&1 & }} 7<{device}; echo $! >/tmp/opener.pid")
+    assert "another process has" in host.run("! walbd volume unmap volume0")
+    host.run(f"{read}; walbd volume unmap volume0 --force")
+    assert "is still open" in host.run(f"! {command}")
+    host.run(f"""
+        kill $(cat /tmp/opener.pid)
+        while walbd volume list-mapped | grep -q volume0; do sleep 0.1; done
+        {command}
+        {read}""")
+
+
+def test_forced_unmap_ends_a_write_that_fills_the_socket(host):
+    device = host.run(MAP).strip()
+    assert host.run(f"""
+        head -c 1 {device} >/dev/null  # The first open reads the partition table.
+        kill -STOP $(cat /tmp/gateway.pid)
+        (dd if=/dev/zero of={device} bs=4M count=1 oflag=direct && echo 0 || echo 1) \\
+            >/tmp/status 2>/dev/null &
+        until read -r _ count </sys/block/nbd0/inflight && [ $count -ge 2 ]; do sleep 0.1; done
+        walbd volume unmap volume0 --force >/dev/null
+        until [ -s /tmp/status ]; do sleep 0.1; done
+        cat /tmp/status""") == "1\n"
+
+
+def test_only_replicas_or_a_tombstone_prove_fencing(new_cluster, directory, resources):
+    cluster = new_cluster
+    host = resources.enter_context(contextlib.closing(
+        HostGuest(cluster, directory, has_confined_gateways=True)))
+    host.set_up()
+    walbd = f"CONFIG={cluster.get_config_path('gateway0')} walbd volume"
+    for name in ("volume0", "deleted", "revoked"):
+        cluster.run("volume", "create", name, "--size=1M")
+        cluster.run("volume", "grant", name, "--to=gateway0")
+        cluster.run("attachment", "create", name, "pod", "--gateway=gateway0")
+        host.run(f"{walbd} map {name} --attachment pod")
+    assert "no quorum of replicas" in host.run(f"! {walbd} unmap volume0 --force --if-fenced")
+    for name in ("deleted", "revoked"):
+        cluster.run("attachment", "delete", name, "pod")
+    cluster.run("volume", "delete", "deleted", "--yes")
+    cluster.run("volume", "detach", "revoked", "--from=gateway0")
+    cluster.run("volume", "rename", "revoked", "renamed")
+    for name in ("deleted", "revoked"):
+        host.run(f"{walbd} unmap {name} --force --if-fenced")
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    cluster.start("etcd0")
+    host.run(f"! {walbd} unmap volume0 --force --if-fenced")
+    host.run("dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct")

@@ -6,7 +6,9 @@
 
 #include <cerrno>
 #include <fstream>
+#include <thread>
 
+#include "admin/fencing_check.h"
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/text_table.h"
@@ -23,6 +25,7 @@ using host_device::KernelDevice;
 using host_device::MappingLock;
 
 constexpr Duration kMapTimeout = 30s;
+constexpr Duration kLastCloseTimeout = 5s;  // udev opens a device briefly after each change.
 // Followed by the host's boot id, so that no later boot has the name of a fenced device.
 constexpr std::string_view kOwnAttachmentPrefix = "map-";
 
@@ -34,6 +37,7 @@ struct MapArguments {
   bool is_read_only = false;
   bool stays_in_foreground = false;
   bool is_forced = false;
+  bool requires_fencing = false;
 };
 
 Result<std::string> MakeOwnAttachmentName() {
@@ -57,9 +61,23 @@ Result<std::string> FindSocketPath(const GatewayRecord& gateway) {
                    gateway.name);
 }
 
+// The socket has the same path on every host, but only the holder's gateway admits its client.
+Status CheckHolderIsLocal(const Holder& holder, const host_device::ExportAddress& own_address) {
+  ExportName name = ExportName::Parse(own_address.export_name).value_or(ExportName());
+  name.attachment_name = holder.name;
+  name.access = holder.is_read_only ? ExportAccess::kReadOnly : ExportAccess::kReadWrite;
+  const Result<host_device::NbdConnection> connection =
+      host_device::OpenExport({own_address.socket_path, name.Format()}, MakeMapDeadline());
+  if (connection) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "volume {} has the attachment {} at gateway {}, which may be another host's: {}",
+                   name.volume_name, holder.name, holder.gateway_name, connection.error().message);
+}
+
 // Also ends the attachments that `volume map` made at that gateway before its host rebooted.
 Status CreateOwnAttachment(ClusterClient& client, const VolumeStatus& volume,
-                           const CreateAttachmentCommand& attachment) {
+                           const CreateAttachmentCommand& attachment,
+                           const host_device::ExportAddress& address) {
   const std::string& volume_name = volume.record.layout.name;
   for (const Holder& holder : volume.ownership.ListHolders()) {
     if (holder.gateway_name != attachment.gateway_name ||
@@ -68,7 +86,8 @@ Status CreateOwnAttachment(ClusterClient& client, const VolumeStatus& volume,
         (holder.name == attachment.name && holder.is_read_only == attachment.is_read_only)) {
       continue;
     }
-    Status deleted = client.Execute(DeleteAttachmentOperation{volume_name, holder.name});
+    Status deleted = CheckHolderIsLocal(holder, address);
+    if (deleted) deleted = client.Execute(DeleteAttachmentOperation{volume_name, holder.name});
     if (!deleted) return deleted;
   }
   const Result<VolumeLayout> layout =
@@ -106,7 +125,8 @@ Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arg
                                   const VolumeStatus& volume, const MapTarget& target,
                                   FileDescriptor& socket) {
   if (target.own_attachment) {
-    const Status created = CreateOwnAttachment(client, volume, *target.own_attachment);
+    const Status created =
+        CreateOwnAttachment(client, volume, *target.own_attachment, target.address);
     if (!created) return std::unexpected(created.error());
   }
   Result<host_device::NbdConnection> connection =
@@ -141,6 +161,13 @@ Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
     return MakeError(ErrorCode::kConflict,
                      "{} has lost volume {}; run `walbd volume unmap {} --force`", device.GetPath(),
                      name, name);
+  }
+  // The call also cancels what an interrupted `unmap` has requested.
+  if (Status connected = device.SetDisconnectOnClose(false); !connected) {
+    if (connected.error().code == ErrorCode::kPermissionDenied) return connected;
+    return MakeError(ErrorCode::kConflict,
+                     "{} was unmapped, but is still open; unmount or close it first",
+                     device.GetPath());
   }
   return device.Grow(volume.record.layout.size_bytes);
 }
@@ -209,6 +236,30 @@ Result<FileDescriptor> ClaimAndFlush(const KernelDevice& device) {
   return file;
 }
 
+// Leaves the device connected, and fails with kConflict, if another process keeps it open.
+Status RemoveUnusedDevice(const KernelDevice& device) {
+  Result<FileDescriptor> claim = ClaimAndFlush(device);
+  if (!claim) return std::unexpected(claim.error());
+  if (!device.Exists()) return {};
+  if (!device.SetDisconnectOnClose(true)) return device.Disconnect();
+  claim = FileDescriptor();
+  const TimePoint deadline = ReadClock() + kLastCloseTimeout;
+  while (device.Exists() && ReadClock() < deadline) std::this_thread::sleep_for(10ms);
+  if (!device.Exists() || !device.SetDisconnectOnClose(false)) return {};
+  return MakeError(ErrorCode::kConflict, "another process has {} open; --force fails its I/O",
+                   device.GetPath());
+}
+
+Status RequireFencing(const Config& config, const KernelDevice& device) {
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return std::unexpected(client.error());
+  const Result<bool> is_fenced = (*client)->Run(IsAttachmentFenced, device.ParseExportName());
+  if (!is_fenced) return std::unexpected(is_fenced.error());
+  if (*is_fenced) return {};
+  return MakeError(ErrorCode::kConflict, "no quorum of replicas reports that {} is fenced",
+                   device.GetPath());
+}
+
 // Only the record can tell whether an interrupted `map` or `unmap` has left one.
 Status DeleteOwnAttachment(const Config& config, const std::string& volume_name,
                            const std::string& attachment_name) {
@@ -229,14 +280,23 @@ Status RunUnmap(const Config& config, const MapArguments& arguments) {
   if (!own_name) return std::unexpected(own_name.error());
   const Result<MappingLock> lock = MappingLock::Open(arguments.name);
   if (!lock) return std::unexpected(lock.error());
-  std::optional<KernelDevice> device = KernelDevice::Find(arguments.name);
-  Result<FileDescriptor> claim;
-  if (device && !arguments.is_forced) claim = ClaimAndFlush(*device);
-  if (!claim) return std::unexpected(claim.error());
-  Status status = lock->AcquireFromHolder();
-  device = KernelDevice::Find(arguments.name);
-  if (status && device) status = device->Disconnect();
-  claim = FileDescriptor();
+  const std::optional<KernelDevice> device = KernelDevice::Find(arguments.name);
+  Status status;
+  if (device && arguments.requires_fencing) status = RequireFencing(config, *device);
+  if (device && !arguments.is_forced) status = RemoveUnusedDevice(*device);
+  if (status) status = lock->AcquireFromHolder();
+  if (!status) return status;
+  if (const std::optional<KernelDevice> remaining = KernelDevice::Find(arguments.name)) {
+    const bool is_same = remaining == device;
+    if (arguments.is_forced && (is_same || !arguments.requires_fencing)) {
+      status = remaining->Disconnect();
+    } else if (!is_same || remaining->SetDisconnectOnClose(false)) {
+      status = MakeError(ErrorCode::kConflict,
+                         "volume {0} was mapped again meanwhile; run `walbd volume map {0}` or "
+                         "`unmap` again",
+                         arguments.name);
+    }
+  }
   if (status && (!device || device->export_name.ends_with(":" + *own_name))) {
     status = DeleteOwnAttachment(config, arguments.name, *own_name);
   }
@@ -288,7 +348,11 @@ void AddMapCommands(CommandLine& command_line, CLI::App& volume) {
   map.add_flag("--foreground", arguments->stays_in_foreground,
                "Keep the device connected from this process, until it is unmapped");
   unmap.add_flag("--force", arguments->is_forced,
-                 "Also if it is mounted or cannot be flushed. Its I/O fails");
+                 "Also if it is mounted or open, or cannot be flushed. Its I/O fails");
+  unmap
+      .add_flag("--if-fenced", arguments->requires_fencing,
+                "Only if its attachment or its volume is known to be deleted")
+      ->needs("--force");
 }
 
 }  // namespace walbd

@@ -20,7 +20,8 @@ MIGRATABLE_BLOCK: Json = {"block": {}, "access_mode": {"type": AccessMode.MULTI_
 
 _PACKAGES = Path("/usr/lib/python3/dist-packages")
 # What the driver needs in a guest.
-GUEST_PROGRAMS = ["python3", "blkid", "mkfs.ext4", "resize2fs", "mount", "umount", "dd",
+GUEST_PROGRAMS = ["python3", "blkid", "mkfs.ext4", "resize2fs", "mount", "umount", "dd", "losetup",
+                  "dmsetup",
                   *map(str, [*(_PACKAGES / "grpc").rglob("*.so"),
                              *(_PACKAGES / "google/protobuf").rglob("*.so"),
                              *Path("/usr/lib/python3.11/lib-dynload").glob("*.so")])]

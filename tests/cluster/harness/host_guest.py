@@ -7,11 +7,13 @@ cluster has a gateway1 too.
 from pathlib import Path
 from typing import Iterable
 
+from .access import issue_confined_gateways
 from .cluster import NODES, Cluster
 from .guest import KERNEL_DIRECTORY, Guest, build_initramfs
 from .processes import run_command
 
-_MODULES = ("nbd", "failover", "net_failover", "virtio_net")
+_MODULES = ("nbd", "loop", "dm-mod", "dm-bufio", "dm-snapshot", "failover", "net_failover",
+            "virtio_net")
 _ETCD_AND_STORE_PORT_OFFSETS = (0, 4, 5, 6)
 
 
@@ -20,10 +22,13 @@ class HostGuest(Guest):
 
     def __init__(self, cluster: Cluster, directory: Path, programs: Iterable[str] = (),
                  data_paths: Iterable[str] = (), modules: Iterable[str] = (),
-                 network_options: str = "", memory_size: str = "1G") -> None:
+                 network_options: str = "", memory_size: str = "1G",
+                 has_confined_gateways: bool = False) -> None:
         """Configures and starts `cluster`. `directory` must allow executables."""
         self._cluster = cluster
         cluster.configure(gateways=2)
+        if has_confined_gateways:
+            issue_confined_gateways(cluster)
         cluster.start("etcd0", "controller0", *NODES, "gateway1")
         self.executable = directory / "walbd"
         run_command("strip", "-o", self.executable, cluster.executable)

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/result.h"
+#include "controller/admin.h"
+#include "gateway/export_name.h"
+
+namespace walbd {
+
+// Returns true only on proof that the named attachment of `export_name`, which has a volume id, has
+// ended: a quorum of the replicas lacks it or refuses this gateway, or the volume has a tombstone.
+// A missing record is no proof, because etcd may have lost it.
+Task<Result<bool>> IsAttachmentFenced(ClusterAccess cluster, ExportName export_name);
+
+}  // namespace walbd
