@@ -99,9 +99,16 @@ Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names) {
                         absl::StrJoin(node_names, ", "), unrecorded_names.front(),
                         kUnrecordedReason);
   }
-  for (const std::string& name : node_names) {
+  for (const NodeStatus& node : status->nodes) {
+    const std::string& name = node.name;
+    if (!ContainsNode(node_names, name)) continue;
     Transaction transaction;
     transaction.comparisons.push_back({keys::kLiveNodePrefix + name, 0});
+    for (const StoreStatus& store : node.stores) {
+      if (!store.record.mode.is_draining) continue;
+      transaction.mutations.push_back(
+          {GetStoreDrainingKey(store.record.store.store_id), std::nullopt});
+    }
     transaction.mutations.push_back({keys::kNodePrefix + name, std::nullopt});
     transaction.mutations.push_back({GetDrainingKey(name), std::nullopt});
     transaction.mutations.push_back({GetMaintenanceKey(name), std::nullopt});

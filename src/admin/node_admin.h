@@ -21,6 +21,7 @@ Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names,
 // Marks nodes as draining. Unless `is_forced`, it fails if the other nodes cannot take every
 // replica of every draining node, or only by putting more of a volume's replicas in one rack.
 Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced);
+// Also ends the drains of the nodes' stores.
 // Moves that are still copying are abandoned. Replicas return only through rebalancing.
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names);
 

@@ -242,7 +242,18 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
 }
 
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
-  return SetModeKeys(cluster, std::move(node_names), GetDrainingKey, std::nullopt);
+  const Result<RegisteredNodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (const Registered<NodeRecord>& node : *nodes) {
+    if (!ContainsNode(node_names, node.record.name)) continue;
+    for (const StoreRecord& store : node.record.stores) {
+      if (!store.mode.is_draining) continue;
+      const Status ended =
+          co_await SetStoreDrainingKey(cluster, store.store.store_id, std::nullopt);
+      if (!ended) co_return ended;
+    }
+  }
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, std::nullopt);
 }
 
 Task<Status> StartStoreDrain(ClusterAccess cluster, std::string node_name, std::string store_name,

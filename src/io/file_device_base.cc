@@ -1,6 +1,8 @@
 #include "io/file_device_base.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -133,6 +135,14 @@ bool FileDeviceBase::ApplyResult(FileOperation& operation, int64_t result) {
 }
 
 Status FileDeviceBase::MakeFailure(const FileOperation& operation, int error_number) const {
+  // Linux sets the capacity of a dead disk to 0, and fails a write beyond it with ENOSPC.
+  uint64_t capacity = 0;
+  if (error_number == ENOSPC && ::ioctl(file_.descriptor.Get(), BLKGETSIZE64, &capacity) == 0 &&
+      capacity < file_.size) {
+    return MakeError(ErrorCode::kIo,
+                     "{} has died or shrunk: its capacity is {} bytes instead of {}", file_.path,
+                     capacity, file_.size);
+  }
   if (operation.type == Type::kSync) {
     return MakeSystemError(error_number, "cannot sync " + file_.path);
   }

@@ -26,8 +26,12 @@ void NodeAgent::UpdateProgress(uint64_t store_id, const StoreProgress& progress,
   if (std::exchange(held->second.progress, progress) != progress || is_new_store) {
     SchedulePublication();
   }
-  if (is_new_store) tasks_.Spawn(WatchPublisherKey(store_id));
+  if (!is_new_store) return;
+  progress_revision_.reset();  // The claim has changed the key.
+  tasks_.Spawn(WatchPublisherKey(store_id));
 }
+
+void NodeAgent::WithdrawStore(uint64_t store_id) { held_stores_.erase(store_id); }
 
 void NodeAgent::SchedulePublication() {
   ++update_count_;

@@ -37,9 +37,12 @@ class NodeAgent {
       SupersessionHandler on_superseded = [](uint64_t, const Error&) {});
 
   // Schedules publication, at most once per kPublishInterval, if `progress` is ahead of the last
-  // value. A published value never decreases. `claim` is the same in each call for a store.
+  // value. A published value never decreases. `claim` is the same in each call for a store,
+  // until WithdrawStore.
   void UpdateProgress(uint64_t store_id, const StoreProgress& progress,
                       const StoreClaim& claim = {});
+  // Forgets a store that is opened again, whose next claim would otherwise supersede its last one.
+  void WithdrawStore(uint64_t store_id);
   // Records that a store has failed, so that the controller replaces its replicas.
   void ReportStoreFailure(uint64_t store_id, const Error& error);
   // Records the format version that a store has reached.

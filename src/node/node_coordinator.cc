@@ -42,7 +42,11 @@ NodeCoordinator::NodeCoordinator(EventLoop& loop, KeyValueStore& metadata, std::
 void NodeCoordinator::HandleReport(size_t store_index, const StoreReport& report) {
   reports_.at(store_index) = report;
   if (agent_ && report.progress && record_.stores[store_index].store == report.record.store) {
-    agent_->UpdateProgress(report.record.store.store_id, *report.progress, report.claim);
+    if (report.phase == StorePhase::kIdentifying) {
+      agent_->WithdrawStore(report.record.store.store_id);
+    } else {
+      agent_->UpdateProgress(report.record.store.store_id, *report.progress, report.claim);
+    }
   }
   changed_.NotifyAll();
 }
@@ -201,7 +205,7 @@ void NodeCoordinator::UpdateAgent() {
     agent_ = std::make_unique<NodeAgent>(loop_, metadata_, record,
                                          std::bind_front(&NodeCoordinator::OnSuperseded, this));
     for (const StoreReport& report : reports_) {
-      if (!report.progress) continue;
+      if (!report.progress || report.phase == StorePhase::kIdentifying) continue;
       agent_->UpdateProgress(report.record.store.store_id, *report.progress, report.claim);
     }
   }

@@ -91,6 +91,8 @@ void StoreHost::Execute(StoreCommand command) {
 }
 
 Task<> StoreHost::Identify() {
+  // Opening a hung disk blocks, so it runs on the store's thread and not in the constructor.
+  co_await Sleep(loop_, Duration::zero());
   Status status = co_await OpenDevice(/*forces_format=*/false);
   for (int count = 0; count < kMaxIoRetryCount && HasErrorCode(status, ErrorCode::kIo); ++count) {
     co_await Sleep(loop_, kReopenBackoff.GetDelay());

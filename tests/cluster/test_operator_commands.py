@@ -65,12 +65,23 @@ def test_top_shows_active_volumes_and_a_dead_store(cluster, volume, create_volum
 
 def test_status_follows_a_replacement(new_cluster, create_volume):
     cluster = new_cluster
-    cluster.configure(nodes=4, resync_bytes_per_second="1M")
-    with cluster.edit_config("controller0") as config:
-        config.setdefault("controller", {})["node_down_timeout_seconds"] = 1
+    cluster.configure(nodes=4)
     cluster.start_all()
     volume = create_volume()
     cluster.run("bench", volume.name, "--overwrite", "--prefill", "--warmup=0", "--duration=0.1")
+    # A replica that is not scheduled while the prefill wraps the small journals resyncs, which
+    # would take minutes at the limited rate.
+    volume.wait_until_healthy()
+    nodes = [f"node{index}" for index in range(4)]
+    cluster.stop("controller0", *nodes)
+    for node in nodes:
+        with cluster.edit_config(node) as config:
+            config["node"]["resync_bytes_per_second"] = "1M"
+    with cluster.edit_config("controller0") as config:
+        config.setdefault("controller", {})["node_down_timeout_seconds"] = 1
+    cluster.start(*nodes)
+    cluster.start("controller0")
+    volume.wait_until_healthy()
     node = volume.get_info()["replicas"][0]["node"]
     cluster.kill(node)
 

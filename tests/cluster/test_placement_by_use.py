@@ -80,6 +80,9 @@ def test_one_disk_drains_to_the_other_disk_of_its_node(new_cluster, create_volum
         check_content(volume)
     cluster.run("node", "undrain", "node0", "--store", drained["id"])
     assert not any(store["draining"] for store in list_stores(cluster, "node0"))
+    cluster.run("node", "drain", "node0", "--store", drained["id"])
+    cluster.run("node", "undrain", "node0")
+    assert not any(store["draining"] for store in list_stores(cluster, "node0"))
 
 
 def test_resize_moves_replicas_to_larger_stores(new_cluster, create_volume):

@@ -202,6 +202,22 @@ TEST_P(ShardTest, StoresGetShardsAfterTheFormatSwitchWithoutStallingAClient) {
   EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
 }
 
+TEST_P(ShardTest, StoreThatReopensSlowlyForItsSplitKeepsItsClaim) {
+  ClusterOptions options = MakeShardedOptions(1);
+  options.initial_format_version = kMinRunningFormatVersion;
+  Scenario scenario(GetParam(), options);
+  scenario.WaitUntil("a store reopens",
+                     [&] { return scenario.GetEventCount("node.store_reopened_for_split") > 0; });
+  for (NodeHost& node : scenario.GetNodes()) {
+    node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation, uint64_t, uint64_t) {
+      return 200ms;
+    };
+  }
+  scenario.RunFor(30s);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().get_extra_delay = nullptr;
+  EXPECT_EQ(scenario.GetEventCount("node.store_superseded"), 0);
+}
+
 // Leaves A down, with a copy of its disk that lacks a write of volume 1. Only its writer knows.
 void RollBackShardedDisk(Scenario& scenario) {
   Client& client = scenario.Attach(kFirstGateway, AttachMode::kClient, {}, 1);
