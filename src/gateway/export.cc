@@ -25,11 +25,7 @@ Export::Views::Views(Export& volume_export)
                  owner.rate_limits_->LoadBuckets(owner.layout_.volume_id)),
       read_only(owner.loop_, restricted),
       announced_size_bytes(owner.writer_->GetSize()) {
-  // The relay lets the guest run if the gateway is too slow to answer its `Load`.
-  if (owner.is_awaiting_token_) {
-    restricted.SetHoldCondition(
-        [this] { return owner.is_awaiting_token_ && owner.guest_->HasTokenArrived(); });
-  }
+  owner.ApplyHoldCondition(restricted);
   read_only.ApplySettings({.is_read_only = true});
 }
 
@@ -70,14 +66,32 @@ void Export::EndAttachment(Callback<Status> done) {
   update_timer_.Defer();
 }
 
-void Export::LoadGuest(Callback<Status> done) {
+void Export::SetGuestRecord(std::shared_ptr<GuestRecord> guest) {
+  if (!clients_.vm && guest->GetRequest().origin != GuestOrigin::kIncoming) return;
+  guest_ = std::move(guest);
+  if (clients_.vm) return;
+  is_awaiting_token_ = true;
+  if (views_) ApplyHoldCondition(views_->restricted);
+}
+
+// In post-copy, the relay lets the guest run if the gateway is too slow to answer its `Load`.
+void Export::ApplyHoldCondition(RestrictedVolume& volume) {
+  if (!is_awaiting_token_) return;
+  volume.SetHoldCondition([this] { return is_awaiting_token_ && guest_->HasTokenArrived(); });
+}
+
+void Export::LoadGuest(const std::shared_ptr<GuestRecord>& guest, Callback<Status> done) {
+  if (guest == guest_) is_awaiting_token_ = false;
+  HolderRequest request = guest->GetRequest();
+  if (!clients_.vm && request.origin != GuestOrigin::kLoaded) return done({});
   FinishLoad({});
   if (!writer_ || on_attachment_ended_) return done({});
   on_guest_loaded_ = std::move(done);
-  is_awaiting_token_ = false;
-  HolderRequest request = guest_->GetRequest();
-  if (request.origin == GuestOrigin::kKnown) {
-    writer_->LoadGuest(std::move(request.guest), [this] { FinishLoad({}); });
+  if (request.origin == GuestOrigin::kKnown || request.origin == GuestOrigin::kLoaded) {
+    writer_->LoadGuest(request.guest, request.origin, [this, guest, state = request.guest] {
+      // Only the writer of a VM's own session saves the admitted state.
+      FinishLoad(clients_.vm ? Status() : guest->SaveGuest(state));
+    });
   } else if (request.origin == GuestOrigin::kIncoming) {
     FinishLoad({});  // The session of a vhost-user disk, which has no connection.
   } else {
@@ -85,6 +99,18 @@ void Export::LoadGuest(Callback<Status> done) {
            fmt::format("the migrated or restored guest has no record of using volume {}",
                        layout_.name)});
   }
+}
+
+void Export::ReadVolume(uint64_t offset, uint64_t size, Callback<std::string> done) {
+  if (!views_ || CountClients() == 0 || size == 0 || offset >= writer_->GetSize()) return done({});
+  size = std::min({size, writer_->GetSize() - offset, kMaxRequestSize});
+  writer_->Read(offset, size, [done = std::move(done)](Result<BufferList> data) mutable {
+    std::string bytes;
+    for (const Buffer& buffer : data.value_or(BufferList())) {
+      bytes.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
+    }
+    done(std::move(bytes));
+  });
 }
 
 void Export::FinishLoad(Status status) {
@@ -293,7 +319,7 @@ void Export::CreateWriter() {
 
 void Export::OnWriterStopped(const Error& error) {
   const RefusalReason reason = writer_->GetRefusalReason();
-  if (guest_) guest_->RecordRefusal(reason);
+  if (clients_.vm) guest_->RecordRefusal(reason);
   if (views_) {
     loop_.CountEvent("gateway.session_lost");
     return Abort(error);
@@ -328,6 +354,7 @@ void Export::CompleteHandles() {
     info.is_read_only |= handle.access.is_read_only || writer_->IsReadOnlyHolder();
     info.has_single_connection = handle.access.is_exclusive;
     info.previous_plain_session_id = clients_.HasHolder() ? 0 : writer_->GetPreviousSessionId();
+    info.attachment_id = writer_->GetAttachmentId();
     handle.access.is_read_only = info.is_read_only;
     std::exchange(handle.on_attached, nullptr)(info);
   }

@@ -81,11 +81,14 @@ class Export : private ExportConnection::Owner {
          std::shared_ptr<RateLimitCache> rate_limits, VolumeLayout layout, SessionClients clients,
          Callbacks callbacks);
 
-  // A VM's session needs it before any other call.
-  void SetGuestRecord(std::shared_ptr<GuestRecord> guest) { guest_ = std::move(guest); }
-  // Passes the state that a token has left in the GuestRecord to the writer, if there is one.
-  // `done` runs when the VM has joined or is refused, possibly inside this call.
-  void LoadGuest(Callback<Status> done);
+  // A VM's session needs it before any other call. A named attachment's session keeps only that of
+  // an incoming VM, whose requests then wait from the arrival of its token until LoadGuest.
+  void SetGuestRecord(std::shared_ptr<GuestRecord> guest);
+  // Passes the state that a token has left in `guest` to the writer, if there is one. `done` runs
+  // when the guest is admitted or refused, possibly inside this call.
+  void LoadGuest(const std::shared_ptr<GuestRecord>& guest, Callback<Status> done);
+  // Reads without a rate limit, as an ImageReader does. `done` is dropped if the writer stops.
+  void ReadVolume(uint64_t offset, uint64_t size, Callback<std::string> done);
   // See Writer::SaveGuest. Returns nothing if there is no writer.
   std::optional<GuestState> SaveGuest();
   // Whether the writer is attached, and will serve a new connection.
@@ -155,6 +158,7 @@ class Export : private ExportConnection::Owner {
   // A wait for the rate limit is no stall.
   bool IsStalled() const;
   void ReportActivity(VolumeActivity& activity);
+  void ApplyHoldCondition(RestrictedVolume& volume);
   void CreateWriter();
   void OnWriterStopped(const Error& error);
   void FinishLoad(Status status);
@@ -179,7 +183,7 @@ class Export : private ExportConnection::Owner {
   VolumeLayout layout_;
   const SessionClients clients_;
   Callbacks callbacks_;
-  std::shared_ptr<GuestRecord> guest_;  // Null unless the session is a VM's.
+  std::shared_ptr<GuestRecord> guest_;  // See SetGuestRecord. It may be null.
   bool is_awaiting_token_ = false;      // The writer serves the reads of an incoming VM unchecked.
   Callback<Status> on_guest_loaded_;    // Set while LoadGuest runs.
   Callback<Status> on_attachment_ended_;                      // Set while EndAttachment runs.

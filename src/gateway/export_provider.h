@@ -24,6 +24,7 @@ struct ExportInfo {
   VolumeLayout layout;
   // Of an attached export: 0 if its session has a holder, and else Writer::GetPreviousSessionId.
   std::optional<uint64_t> previous_plain_session_id;
+  uint64_t attachment_id = 0;  // Of an attached export. See Writer::GetAttachmentId.
 };
 
 // What a VM that has lost its volume gets instead. See nbd::FencedResponder.

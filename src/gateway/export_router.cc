@@ -335,8 +335,20 @@ Task<T> ExportRouter::CallExport(RouteKey key, Callback<Export&, Callback<T>> fu
   co_return co_await result;
 }
 
-Task<Status> ExportRouter::LoadGuest(std::string volume_name, SessionKey session) {
-  return CallExport<Status>({std::move(volume_name), std::move(session)}, &Export::LoadGuest);
+Task<Status> ExportRouter::LoadGuest(std::string volume_name, SessionKey session,
+                                     std::shared_ptr<GuestRecord> guest) {
+  return CallExport<Status>({std::move(volume_name), std::move(session)},
+                            [guest = std::move(guest)](Export& volume_export, auto done) {
+                              volume_export.LoadGuest(guest, std::move(done));
+                            });
+}
+
+Task<std::string> ExportRouter::ReadVolume(std::string volume_name, SessionKey session,
+                                           uint64_t offset, uint64_t size) {
+  return CallExport<std::string>({std::move(volume_name), std::move(session)},
+                                 [offset, size](Export& volume_export, auto done) {
+                                   volume_export.ReadVolume(offset, size, std::move(done));
+                                 });
 }
 
 Task<std::optional<GuestState>> ExportRouter::SaveGuest(std::string volume_name,

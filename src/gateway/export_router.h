@@ -73,8 +73,11 @@ class ExportRouter final : public ExportProvider {
   Task<Status> EndAttachment(std::string volume_name, SessionKey session,
                              std::shared_ptr<GuestRecord> guest,
                              std::optional<VolumeLayout> known_layout);
-  // Both call the function of the session's Export, and do nothing if there is none.
-  Task<Status> LoadGuest(std::string volume_name, SessionKey session);
+  // These three call the function of the session's Export, and do nothing if there is none.
+  Task<Status> LoadGuest(std::string volume_name, SessionKey session,
+                         std::shared_ptr<GuestRecord> guest);
+  Task<std::string> ReadVolume(std::string volume_name, SessionKey session, uint64_t offset,
+                               uint64_t size);
   Task<std::optional<GuestState>> SaveGuest(std::string volume_name, SessionKey session);
   // Makes each attach pass `gate`, which outlives the router.
   void SetCatalogGate(CatalogGate& gate) { gate_ = &gate; }

@@ -1,19 +1,22 @@
 #include "gateway/guest_token.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace walbd {
 namespace {
 
-// An unplugged disk of the token counts if it is the one that the process has opened.
+// An unplugged disk of the token counts if it is the one that the process has opened. Otherwise the
+// newest disk of the volume counts, because an older one may be a named attachment that was fenced.
 const DiskState* FindSourceDisk(const ProcessState& token, const ExportName& name) {
   if (const DiskState* disk = FindDisk(token, name)) return disk;
-  const auto disk = std::ranges::find_if(token.disks, [&](const DiskState& candidate) {
-    return candidate.name.volume_id == name.volume_id &&
-           candidate.plug_state == PlugState::kPlugged;
-  });
-  return disk != token.disks.end() ? &*disk : nullptr;
+  for (const DiskState& disk : std::views::reverse(token.disks)) {
+    if (disk.name.volume_id == name.volume_id && disk.plug_state == PlugState::kPlugged) {
+      return &disk;
+    }
+  }
+  return nullptr;
 }
 
 Error DescribeMissingDisk(const DiskState& disk) {
@@ -24,21 +27,24 @@ Error DescribeMissingDisk(const DiskState& disk) {
                       disk.name.volume_name, disk.name.volume_name)};
 }
 
-// `disk` is a holder of a process that has booted, and now loads a snapshot. QEMU reverts a
-// writable NBD disk with the guest, or refuses the snapshot.
-Status ApplyToBootedHolder(DiskState& disk, const DiskState* source) {
-  if (!disk.is_read_only && !disk.is_vhost_user) return {};
-  if (source != nullptr &&
-      (!source->HasUsedVolume() ||
-       std::ranges::find_first_of(disk.guest.versions, source->guest.versions) !=
-           disk.guest.versions.end())) {
-    return {};
+// A token lacks the disk if the migration copies another volume into it, or if release 0.4 made it.
+// The creator of the attachment then vouches for the guest.
+Status ApplyToNamedDisk(DiskState& disk, const DiskState* source) {
+  if (source != nullptr && source->HasUsedVolume()) {
+    disk.guest.versions = source->guest.versions;
+    disk.origin = GuestOrigin::kLoaded;
+  } else if (disk.origin == GuestOrigin::kIncoming) {
+    disk.origin = GuestOrigin::kKnown;
   }
-  disk.plug_state = PlugState::kLeaving;
-  disk.origin = GuestOrigin::kLost;
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "volume {} has been written or added since the guest's state was saved",
-                   disk.name.volume_name);
+  return {};
+}
+
+// The process has booted, and now loads a snapshot. It may be a holder, with a later guest.
+Status ApplyToBootedDisk(DiskState& disk, const DiskState* source) {
+  disk.guest =
+      source != nullptr ? source->guest : GuestState{disk.guest.attachment_id, {kUnknownVersion}};
+  disk.origin = GuestOrigin::kLoaded;
+  return {};
 }
 
 // Returns a disk that the guest has used and the process has not opened, or null.
@@ -62,8 +68,11 @@ Status RefuseEmptyReplacement(DiskState& disk, const DiskState& unopened_disk) {
 }
 
 Status ApplyToDisk(DiskState& disk, const DiskState* source, bool is_incoming) {
+  if (disk.IsNamed()) return ApplyToNamedDisk(disk, source);
+  if (!is_incoming && (source != nullptr || disk.HasUsedVolume())) {
+    return ApplyToBootedDisk(disk, source);
+  }
   if (disk.origin == GuestOrigin::kKnown && disk.HasUsedVolume()) {
-    if (!is_incoming) return ApplyToBootedHolder(disk, source);
     // The disk has joined an unwritten volume, or under an unverified handover.
     if (source != nullptr && source->HasUsedVolume()) disk.guest = source->guest;
     return {};
@@ -99,8 +108,8 @@ Status CheckGuestIsComplete(const ProcessState& state) {
     }
   }
   for (const DiskState& disk : state.disks) {
-    if (disk.plug_state != PlugState::kPlugged || disk.origin == GuestOrigin::kKnown ||
-        disk.origin == GuestOrigin::kIncoming) {
+    if (disk.plug_state != PlugState::kPlugged || disk.IsNamed() ||
+        (disk.origin != GuestOrigin::kLost && disk.origin != GuestOrigin::kLostNamedById)) {
       continue;
     }
     return MakeError(ErrorCode::kConflict,
@@ -113,6 +122,11 @@ Status CheckGuestIsComplete(const ProcessState& state) {
 
 std::string MakeToken(const ProcessState& state) {
   ProcessState token{.disks = state.disks};
+  for (DiskState& disk : token.disks) {
+    if (disk.IsNamed() || disk.origin == GuestOrigin::kLoaded) disk.origin = GuestOrigin::kKnown;
+    // Release 0.4 rejects a token that has a disk without this id.
+    if (disk.guest.attachment_id == 0) disk.guest.attachment_id = 1;
+  }
   std::erase_if(token.disks,
                 [](const DiskState& disk) { return disk.origin != GuestOrigin::kKnown; });
   return EncodeProcessState(token);
@@ -125,7 +139,7 @@ Status ApplyToken(ProcessState& state, std::string_view token) {
   for (DiskState& disk : state.disks) {
     if (disk.plug_state != PlugState::kPlugged) continue;
     const DiskState* source_disk = FindSourceDisk(source, disk.name);
-    Status applied = source_disk == nullptr && unopened_disk != nullptr &&
+    Status applied = source_disk == nullptr && unopened_disk != nullptr && !disk.IsNamed() &&
                              std::ranges::all_of(disk.guest.versions, &VolumeVersion::IsUnwritten)
                          ? RefuseEmptyReplacement(disk, *unopened_disk)
                          : ApplyToDisk(disk, source_disk, state.is_incoming);

@@ -78,7 +78,6 @@ Result<ProcessDirectory> OpenProcessDirectory(EventLoop& loop,
     const Result<std::string> text = ReadStateFile(path);
     Result<ProcessState> state = text ? DecodeProcessState(*text) : std::unexpected(text.error());
     if (state) {
-      for (auto& [name, device] : state->devices) device.EndConnection();
       processes.push_back(std::move(*state));
     } else {
       spdlog::warn("ignoring '{}': {}", path.native(), state.error().message);

@@ -13,6 +13,7 @@
 
 #include "base/units.h"
 #include "gateway/guest_token.h"
+#include "gateway/relay_protocol.h"
 #include "io/file_descriptor.h"
 #include "io/system_error.h"
 
@@ -66,11 +67,17 @@ Result<std::string> ReadStateFile(const std::filesystem::path& path) {
   return std::move(text).str();
 }
 
-ProcessFile::ProcessFile(std::filesystem::path path, std::filesystem::path token_copy_path,
+ProcessFile::ProcessFile(std::filesystem::path path, const std::filesystem::path& relay_directory,
                          ProcessState state)
-    : path_(std::move(path)),
-      token_copy_path_(std::move(token_copy_path)),
-      state_(std::move(state)) {
+    : path_(std::move(path)), state_(std::move(state)) {
+  if (!relay_directory.empty()) {
+    token_copy_path_ = relay::GetSavedTokenPath(relay_directory, state_.vm.process_id);
+    fallback_path_ = relay::GetFallbackStatePath(relay_directory, state_.vm.process_id);
+    Result<ProcessState> fallback = DecodeProcessState(ReadStateFile(fallback_path_).value_or(""));
+    has_failed_save_ = fallback && fallback->vm == state_.vm;
+    if (has_failed_save_) state_ = std::move(*fallback);
+  }
+  for (auto& [name, device] : state_.devices) device.EndConnection();
   UpdateTokenCopy(state_);
 }
 
@@ -86,7 +93,16 @@ Status ProcessFile::Update(SaveMode mode, absl::FunctionRef<void(ProcessState&)>
   const bool is_durable = mode == SaveMode::kDurable;
   Status status = state != state_ || is_durable ? Save(state, is_durable) : Status();
   if (status || mode == SaveMode::kBestEffort) state_ = std::move(state);
+  if (!status && mode == SaveMode::kBestEffort) {
+    has_unsaved_state_ = true;
+    ::unlink(token_copy_path_.c_str());
+  }
   return status;
+}
+
+Status ProcessFile::RequireSavedState() {
+  const std::scoped_lock lock(mutex_);
+  return has_unsaved_state_ ? Save(state_, /*is_durable=*/false) : Status();
 }
 
 bool ProcessFile::RetryFailedSave() {
@@ -99,6 +115,7 @@ void ProcessFile::Remove() {
   is_removed_ = true;
   ::unlink(GetSparePath(path_).c_str());
   ::unlink(path_.c_str());
+  RemoveFallback();
   ::unlink(token_copy_path_.c_str());
 }
 
@@ -106,7 +123,8 @@ void ProcessFile::Remove() {
 void ProcessFile::UpdateTokenCopy(const ProcessState& state) const {
   if (token_copy_path_.empty()) return;
   if (state.has_used_relay && state.devices.empty() && CheckGuestIsComplete(state) &&
-      std::ranges::none_of(state.disks, &DiskState::is_vhost_user)) {
+      std::ranges::none_of(state.disks, &DiskState::is_vhost_user) &&
+      std::ranges::none_of(state.disks, &DiskState::IsNamed)) {
     const std::string new_path = token_copy_path_.native() + ".new";
     std::ofstream file(new_path);
     file << MakeToken(state) << std::flush;
@@ -117,16 +135,33 @@ void ProcessFile::UpdateTokenCopy(const ProcessState& state) const {
 
 Status ProcessFile::Save(const ProcessState& state, bool is_durable) {
   if (is_removed_) return {};
-  Status status = ReplaceStateFile(path_, EncodeProcessState(state), is_durable);
-  if (status) UpdateTokenCopy(state);
+  Status status;
+  if (has_failed_save_) {
+    // The fallback file overrides the other one, so it is removed while both have the same state.
+    status = ReplaceStateFile(path_, EncodeProcessState(state_), /*is_durable=*/true);
+    if (status) RemoveFallback();
+  }
+  if (status) status = ReplaceStateFile(path_, EncodeProcessState(state), is_durable);
   if (!std::exchange(has_failed_save_, !status) && !status) {
     spdlog::warn("the state of VM process {} is not saved: {}", state.vm.process_id,
                  status.error().message);
   }
-  if (status) return {};
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "the gateway cannot save the state of VM process {} in its state_directory: {}",
-                   state.vm.process_id, status.error().message);
+  if (!status && (is_durable || fallback_path_.empty() ||
+                  !ReplaceStateFile(fallback_path_, EncodeProcessState(state), false))) {
+    return MakeError(
+        ErrorCode::kPermissionDenied,
+        "the gateway cannot save the state of VM process {} in its state_directory: {}",
+        state.vm.process_id, status.error().message);
+  }
+  has_unsaved_state_ = false;
+  UpdateTokenCopy(state);
+  return {};
+}
+
+void ProcessFile::RemoveFallback() const {
+  if (fallback_path_.empty()) return;
+  ::unlink(fallback_path_.c_str());
+  ::unlink(GetSparePath(fallback_path_).c_str());
 }
 
 }  // namespace walbd

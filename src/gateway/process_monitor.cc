@@ -12,6 +12,7 @@
 #include <string>
 #include <utility>
 
+#include "gateway/vhost_user/post_copy.h"
 #include "io/host_identity.h"
 #include "io/system_error.h"
 
@@ -85,11 +86,17 @@ class LinuxProcessMonitor final : public ProcessMonitor {
     std::getline(file, argument, '\0');
     const std::string program = std::filesystem::path(argument).filename();
     CommandLine command_line{.is_emulator = program.starts_with("qemu-system-") ||
-                                            program == "qemu-kvm" || program == "kvm"};
+                                            program == "qemu-kvm" || program == "kvm",
+                             .lacks_vmstate_object = true};
     while (std::getline(file, argument, '\0')) {
       command_line.is_incoming |= argument == "-incoming" || argument == "--incoming";
+      command_line.lacks_vmstate_object &= !argument.contains("dbus-vmstate");
     }
     return command_line;
+  }
+
+  Status CheckPostCopyIsDetectable(uint32_t process_id) const override {
+    return vhost_user::CheckPostCopyIsDetectable(process_id);
   }
 
   ProcessStart GetGatewayStart() const override { return {boot_id_, gateway_start_ticks_}; }

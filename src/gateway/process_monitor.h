@@ -11,8 +11,9 @@
 namespace walbd {
 
 struct CommandLine {
-  bool is_emulator = false;  // The program is a QEMU system emulator.
-  bool is_incoming = false;  // `-incoming` is an argument.
+  bool is_emulator = false;           // The program is a QEMU system emulator.
+  bool is_incoming = false;           // `-incoming` is an argument.
+  bool lacks_vmstate_object = false;  // No argument defines a dbus-vmstate object.
 };
 
 struct ProcessStart {
@@ -33,6 +34,8 @@ class ProcessMonitor {
   virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
   // Fails if /proc hides the process.
   virtual Result<CommandLine> ReadCommandLine(uint32_t process_id) const = 0;
+  // See vhost_user/post_copy.h.
+  virtual Status CheckPostCopyIsDetectable(uint32_t /*process_id*/) const { return {}; }
   virtual ProcessStart GetGatewayStart() const = 0;
   // Whether `vm`, which Identify returned, is known to have started before `start`.
   virtual bool IsOlderThan(const VmIdentity& vm, ProcessStart start) const = 0;

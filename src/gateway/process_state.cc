@@ -12,7 +12,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(PlugState, {{PlugState::kPlugged, "plugged"},
 NLOHMANN_JSON_SERIALIZE_ENUM(GuestOrigin, {{GuestOrigin::kLost, "lost"},
                                            {GuestOrigin::kLostNamedById, "lost_named_by_id"},
                                            {GuestOrigin::kIncoming, "incoming"},
-                                           {GuestOrigin::kKnown, "known"}})
+                                           {GuestOrigin::kKnown, "known"},
+                                           {GuestOrigin::kLoaded, "loaded"}})
 
 static void to_json(nlohmann::json& json, const ExportName& name) { json = name.Format(); }
 static void from_json(const nlohmann::json& json, ExportName& name) {
@@ -24,8 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeVersion, high, low)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuestState, attachment_id, versions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskState, name, is_read_only, is_vhost_user, plug_state, origin,
                                    guest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceState, has_running_queues, has_dirty_log,
-                                   has_lost_dirty_log)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeviceState, has_running_queues, has_dirty_log,
+                                                has_lost_dirty_log, stop_count, stopped_token_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, vm, is_incoming, has_lost_disks, has_used_relay,
                                    token_hash, disks, devices)
 // NOLINTEND
@@ -45,7 +46,7 @@ Result<ProcessState> DecodeProcessState(std::string_view text) {
     return MakeError(ErrorCode::kCorruption, "{}", error.what());
   }
   for (const DiskState& disk : state.disks) {
-    if (disk.name.volume_id != 0 && disk.guest.attachment_id != 0) continue;
+    if (disk.name.volume_id != 0 && (disk.guest.attachment_id != 0 || disk.IsNamed())) continue;
     return MakeError(ErrorCode::kCorruption, "disk {} has no volume id or no attachment_id",
                      disk.name.Format());
   }

@@ -24,7 +24,14 @@ enum class PlugState : uint8_t {
   kUnplugged,  // The disk has left, but the VM may still have it, disconnected.
 };
 
-// One disk of a VM. Of the disks of one volume, all but one are kUnplugged.
+// No volume has this version, because GenerateVersion sets the lowest bit.
+inline constexpr VolumeVersion kUnknownVersion{.high = 1, .low = 0};
+
+// One disk of a VM. Of the unnamed disks of one volume, all but one are kUnplugged.
+//
+// The session of a named attachment does not save its versions. `guest.attachment_id` of such a
+// disk is that of the attachment that it first opened, and 0 before. Its versions are those of the
+// last token, or else kUnknownVersion from that first open.
 struct DiskState {
   ExportName name;            // It has a volume id, and identifies the disk within its process.
   bool is_read_only = false;  // By `name`, or by the volume's setting when the disk was added.
@@ -33,6 +40,7 @@ struct DiskState {
   GuestOrigin origin = GuestOrigin::kKnown;
   GuestState guest;
 
+  bool IsNamed() const { return !name.attachment_name.empty(); }
   bool HasUsedVolume() const { return !guest.versions.empty(); }
   bool operator==(const DiskState&) const = default;
 };
@@ -42,6 +50,8 @@ struct DeviceState {
   bool has_running_queues = false;  // A queue has started, and not all have stopped in order.
   bool has_dirty_log = false;       // The current connection has VHOST_F_LOG_ALL.
   bool has_lost_dirty_log = false;  // Such a connection has ended, and QEMU has discarded its log.
+  uint64_t stop_count = 0;          // How often all queues have stopped in order.
+  uint64_t stopped_token_hash = 0;  // ProcessState::token_hash at the last of those stops.
 
   void EndConnection() { has_lost_dirty_log |= std::exchange(has_dirty_log, false); }
   bool operator==(const DeviceState&) const = default;
@@ -52,7 +62,7 @@ struct ProcessState {
   bool is_incoming = false;     // It has `-incoming`, and its token has not arrived.
   bool has_lost_disks = false;  // It is older than the directory, so `disks` may lack some.
   bool has_used_relay = false;
-  uint64_t token_hash = 0;  // Of the last token that it has loaded.
+  uint64_t token_hash = 0;  // Identifies the last `Load`, also among those of equal tokens.
   std::vector<DiskState> disks;
   std::map<std::string, DeviceState> devices;  // By GetDeviceKey.
 

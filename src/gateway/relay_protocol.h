@@ -11,16 +11,21 @@
 //   PID.token     The argument of QEMU's `Load`. The relay creates it by a rename before it sends
 //                 "load". The gateway removes it once the process's file has its content.
 //   PID.saved     The gateway's copy of the current token, absent while the process has a
-//                 vhost-user device. It answers `GetAll` only while gateway.sock refuses
-//                 connections, because a running gateway must give up the token's version.
+//                 vhost-user device or a named attachment. It answers `GetAll` only while
+//                 gateway.sock refuses connections, because a running gateway must give up the
+//                 token's version.
+//   PID.state     The gateway's file of the process, while its state_directory cannot be written.
 //
 // A connection to gateway.sock carries one request line and one reply line:
 //
 //   "save PID"  For `GetAll`. The reply is "ok TOKEN" or "error MESSAGE". If the gateway does not
-//               answer, `GetAll` fails.
-//   "load PID"  For `Load`. The reply is "ok " or "error MESSAGE", within kLoadTimeout. If the
-//               gateway does not answer, `Load` succeeds: the gateway reads PID.token before it
-//               serves that process, and the guest's first request is checked instead.
+//               answer, `GetAll` fails. A refusal may be given only once, so the relay does not
+//               repeat a request that the gateway may have read, unless PID.saved exists.
+//   "load PID"  For `Load`. The reply comes within kLoadTimeout. It is "ok " if the guest holds its
+//               volumes, "error MESSAGE" if it is refused, and "ok MESSAGE" if the gateway cannot
+//               tell yet. The relay repeats the request until it has one of the first two, and
+//               fails `Load` after 20 s. In post-copy that would lose the guest, so `Load`
+//               succeeds: the gateway reads PID.token before it serves that process.
 //
 // A destination calls `GetAll` too, before `Load`. That call must not fail because of an outage, so
 // it succeeds without the gateway if the process has `-incoming` and has not called `Load` yet.
@@ -62,6 +67,11 @@ inline std::filesystem::path GetTokenPath(const std::filesystem::path& directory
 inline std::filesystem::path GetSavedTokenPath(const std::filesystem::path& directory,
                                                uint32_t process_id) {
   return directory / fmt::format("{}.saved", process_id);
+}
+
+inline std::filesystem::path GetFallbackStatePath(const std::filesystem::path& directory,
+                                                  uint32_t process_id) {
+  return directory / fmt::format("{}.state", process_id);
 }
 
 }  // namespace walbd::relay

@@ -52,8 +52,9 @@ class Server::Call final : private StreamHandler {
       co_return MakeError(ErrorCode::kInvalidArgument, "expected 'save PID' or 'load PID'");
     }
     const Status status = co_await registry_.LoadToken(process_id);
-    if (!status) co_return std::unexpected(status.error());
-    co_return "";
+    if (status) co_return "";
+    if (status.error().code == ErrorCode::kUnavailable) co_return status.error().message;
+    co_return std::unexpected(status.error());
   }
 
   Task<> Answer(std::string line) {

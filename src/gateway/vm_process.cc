@@ -6,56 +6,84 @@
 namespace walbd {
 namespace {
 
+// `device_key` is from GetDeviceKey. Fails if the device has a disk that its guest has used.
+Status OutdateDisk(ProcessState& state, const std::string& device_key) {
+  for (DiskState& disk : state.disks) {
+    if (!disk.is_vhost_user || disk.plug_state != PlugState::kPlugged || !disk.HasUsedVolume() ||
+        GetDeviceKey(disk.name) != device_key) {
+      continue;
+    }
+    disk.guest.versions = {kUnknownVersion};
+    disk.origin = GuestOrigin::kLoaded;
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "process {} has loaded a state that was saved without the dbus-vmstate object",
+                     state.vm.process_id);
+  }
+  return {};
+}
+
 class SavedDevice final : public DeviceRecord {
  public:
-  SavedDevice(std::shared_ptr<ProcessFile> file, std::string key, bool may_migrate)
-      : file_(std::move(file)), key_(std::move(key)), may_migrate_(may_migrate) {}
+  SavedDevice(std::shared_ptr<ProcessFile> file, std::string key, DeviceTraits traits)
+      : file_(std::move(file)), key_(std::move(key)), traits_(traits) {}
   SavedDevice(const SavedDevice&) = delete;
   SavedDevice& operator=(const SavedDevice&) = delete;
   ~SavedDevice() override {
-    if (!has_dirty_log_) return;
-    std::ignore = Update(false, [](DeviceState& device) { device.EndConnection(); });
+    if (has_dirty_log_) Update([](ProcessState&, DeviceState& device) { device.EndConnection(); });
   }
 
-  Status SetQueuesRunning(bool are_running) override {
-    return Update(are_running,
-                  [&](DeviceState& device) { device.has_running_queues = are_running; });
+  void SetQueuesRunning(bool are_running) override {
+    Update([&](const ProcessState& state, DeviceState& device) {
+      device.has_running_queues = are_running;
+      if (are_running) return;
+      ++device.stop_count;
+      device.stopped_token_hash = state.token_hash;
+    });
   }
 
-  Status SetDirtyLogEnabled(bool is_enabled) override {
+  void SetDirtyLogEnabled(bool is_enabled) override {
     const bool had_dirty_log = std::exchange(has_dirty_log_, is_enabled);
-    return Update(is_enabled, [&](DeviceState& device) {
+    Update([&](ProcessState&, DeviceState& device) {
       if (!had_dirty_log) device.EndConnection();  // The previous one may still be closing.
       device.has_dirty_log = is_enabled;
       device.has_lost_dirty_log &= is_enabled;
     });
   }
 
-  bool MayMigrate() const override { return may_migrate_; }
+  // Before the first stop, the guest is the process's first one, which the disk's origin covers.
+  Status CheckLoadedGuest() override {
+    Status status;
+    Update([&](ProcessState& state, const DeviceState& device) {
+      if (traits_.is_qemu && device.stop_count > 0 &&
+          device.stopped_token_hash == state.token_hash) {
+        status = OutdateDisk(state, key_);
+      }
+    });
+    return status;
+  }
+
+  bool MayMigrate() const override { return traits_.may_migrate; }
 
  private:
-  // If a change without `is_required` is not saved, the next gateway only refuses a migration.
-  Status Update(bool is_required, absl::FunctionRef<void(DeviceState&)> change) {
-    if (!file_) return {};
-    const Status status = file_->Update(
-        is_required ? SaveMode::kRequired : SaveMode::kBestEffort, [&](ProcessState& state) {
-          const DeviceState unknown_device{.has_lost_dirty_log = state.has_lost_disks};
-          change(state.devices.try_emplace(key_, unknown_device).first->second);
-        });
-    return is_required ? status : Status();
+  void Update(absl::FunctionRef<void(ProcessState&, DeviceState&)> change) {
+    if (!file_) return;
+    std::ignore = file_->Update(SaveMode::kBestEffort, [&](ProcessState& state) {
+      const DeviceState unknown_device{.has_lost_dirty_log = state.has_lost_disks};
+      change(state, state.devices.try_emplace(key_, unknown_device).first->second);
+    });
   }
 
   const std::shared_ptr<ProcessFile> file_;
   const std::string key_;
-  const bool may_migrate_;
+  const DeviceTraits traits_;
   bool has_dirty_log_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<DeviceRecord> CreateDeviceRecord(std::shared_ptr<ProcessFile> file, std::string key,
-                                                 bool may_migrate) {
-  return std::make_unique<SavedDevice>(std::move(file), std::move(key), may_migrate);
+                                                 DeviceTraits traits) {
+  return std::make_unique<SavedDevice>(std::move(file), std::move(key), traits);
 }
 
 SavedDisk::SavedDisk(std::shared_ptr<ProcessFile> file, const ExportName& name,
@@ -82,6 +110,7 @@ Status SavedDisk::Update(SaveMode mode, absl::FunctionRef<void(DiskState&)> chan
 }
 
 SessionKey SavedDisk::GetSessionKey() const {
+  if (IsNamed()) return {GetName().volume_id, {.attachment_name = GetName().attachment_name}};
   return {GetName().volume_id,
           {.vm = vm_,
            .disk_number = GetName().disk_number,
@@ -89,6 +118,7 @@ SessionKey SavedDisk::GetSessionKey() const {
 }
 
 HolderRequest SavedDisk::GetRequest() const {
+  requested_token_hash_ = file_->GetState().token_hash;
   DiskState disk = GetState();
   return {.vm = vm_,
           .is_read_only = disk.is_read_only,
@@ -97,14 +127,23 @@ HolderRequest SavedDisk::GetRequest() const {
 }
 
 Status SavedDisk::SaveGuest(GuestState guest) {
-  return Update(SaveMode::kRequired, [&](DiskState& disk) {
-    disk.guest = std::move(guest);
-    disk.origin = GuestOrigin::kKnown;
+  // An old version in the file can only cause a refusal, but a guest without one counts as current.
+  const SaveMode mode = GetState().HasUsedVolume() ? SaveMode::kBestEffort : SaveMode::kRequired;
+  const Status status = file_->Update(mode, [&](ProcessState& state) {
+    DiskState* disk = FindDisk(state, GetName());
+    if (disk == nullptr) return;
+    // The session describes the previous guest until it has requested the loaded one.
+    if (disk->origin == GuestOrigin::kLoaded && state.token_hash != requested_token_hash_) return;
+    disk->guest = std::move(guest);
+    disk->origin = GuestOrigin::kKnown;
   });
+  return mode == SaveMode::kRequired ? status : Status();
 }
 
 // The registry saves the token's content before it removes the token's file.
 bool SavedDisk::HasTokenArrived() const {
+  // A disk that has left must not delay the other clients of a named attachment.
+  if (GetState().plug_state == PlugState::kUnplugged) return false;
   return ::access(token_path_.c_str(), F_OK) == 0 || file_->GetState().token_hash != 0;
 }
 

@@ -28,6 +28,7 @@ class SavedDisk final : public GuestRecord {
   DiskState GetState() const;
   Status Update(SaveMode mode, absl::FunctionRef<void(DiskState&)> change);
   const ExportName& GetName() const { return removed_state_.name; }
+  bool IsNamed() const { return removed_state_.IsNamed(); }
   SessionKey GetSessionKey() const;
   // Whether another process of the same guest has written the volume.
   bool IsSuperseded() const { return is_superseded_; }
@@ -43,11 +44,17 @@ class SavedDisk final : public GuestRecord {
   const VmIdentity vm_;
   DiskState removed_state_;
   std::atomic<bool> is_superseded_ = false;
+  mutable std::atomic<uint64_t> requested_token_hash_ = 0;  // As of the last GetRequest.
+};
+
+struct DeviceTraits {
+  bool may_migrate = false;  // See DeviceRecord.
+  bool is_qemu = false;      // Only QEMU is known to replace its in-flight region at a reset alone.
 };
 
 // `file` may be null, for a client whose process is unknown.
 std::unique_ptr<DeviceRecord> CreateDeviceRecord(std::shared_ptr<ProcessFile> file, std::string key,
-                                                 bool may_migrate);
+                                                 DeviceTraits traits);
 
 struct VmDisk {
   std::shared_ptr<SavedDisk> saved;
@@ -70,7 +77,22 @@ struct VmProcess {
   std::unique_ptr<Watch> exit_watch;
   bool has_exited = false;
   size_t running_join_count = 0;
-  Status load_status;  // Of the last token.
+  Status load_status;  // Of the last token. kUnavailable means that its joins must be repeated.
 };
+
+inline bool IsVolumeLost(const Error& error) {
+  return error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kNotFound;
+}
+
+inline bool IsPlugged(const VmDisk& disk) {
+  return disk.saved->GetState().plug_state == PlugState::kPlugged;
+}
+
+// Whether the volume's record should name the disk's VM or its named attachment.
+inline bool IsPresumedHolder(const VmDisk& disk) {
+  const DiskState state = disk.saved->GetState();
+  return state.plug_state == PlugState::kPlugged && !disk.has_lost_volume &&
+         (state.HasUsedVolume() || state.origin == GuestOrigin::kLostNamedById);
+}
 
 }  // namespace walbd

@@ -15,24 +15,9 @@ constexpr Duration kMaxNbdRetryInterval = 20s;
 // QEMU accepts any size at a reconnect, and fails to open a new disk within 1 GiB of INT64_MAX.
 constexpr uint64_t kFencedSizeBytes = (uint64_t{1} << 63) - kBlockSize;
 
-bool IsVolumeLost(const Error& error) {
-  return error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kNotFound;
-}
-
-bool HasOwnHolder(const ExportName& name) {
-  return name.access != ExportAccess::kLive && name.attachment_name.empty() &&
-         name.snapshot_name.empty();
-}
-
-bool IsPlugged(const VmDisk& disk) {
-  return disk.saved->GetState().plug_state == PlugState::kPlugged;
-}
-
-// Whether the volume's record should name the disk's VM.
-bool IsPresumedHolder(const VmDisk& disk) {
-  const DiskState state = disk.saved->GetState();
-  return state.plug_state == PlugState::kPlugged && !disk.has_lost_volume &&
-         (state.HasUsedVolume() || state.origin == GuestOrigin::kLostNamedById);
+// Whether a VM that opens `name` holds the volume, by itself or by a named attachment.
+bool HasHolder(const ExportName& name) {
+  return name.access != ExportAccess::kLive && name.snapshot_name.empty();
 }
 
 // Returns the advice for a disk that the VM has unplugged, and may be adding again.
@@ -75,7 +60,12 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Open(ExportClient client
   if (!is_vm) co_return std::unexpected(is_vm.error());
   if (*is_vm) co_return co_await OpenForVm(std::move(client), std::move(*name));
   const std::unique_ptr<ExportHandle> holder_handle = co_await ResumeHolderSession(*name);
-  co_return co_await router_.Open(std::move(client));
+  Result<std::unique_ptr<ExportHandle>> handle = co_await router_.Open(std::move(client));
+  if (Status free = handle ? CheckNameIsFree(*name, (*handle)->GetInfo(), nullptr) : Status();
+      !free) {
+    co_return std::unexpected(std::move(free.error()));
+  }
+  co_return handle;
 }
 
 // A new disk must be refused, and looks like a reconnect except that QEMU does not retry it. If
@@ -94,8 +84,7 @@ std::optional<FencedExport> VmRegistry::AdmitFencedVm(const ExportClient& client
                       .fails_requests = is_superseded};
 }
 
-// The token does not cover a named attachment or a live disk, but their devices store to guest
-// memory too.
+// The token does not cover a live disk, but its device stores to guest memory too.
 Result<std::unique_ptr<DeviceRecord>> VmRegistry::OpenDeviceRecord(const ExportClient& client) {
   const ExportName name = ExportName::Parse(client.export_name).value();
   const Result<ProcessPointer> process = OpenProcess(client.process_id);
@@ -103,13 +92,18 @@ Result<std::unique_ptr<DeviceRecord>> VmRegistry::OpenDeviceRecord(const ExportC
       (process.error().code == ErrorCode::kUnavailable || FindProcess(client.process_id))) {
     return std::unexpected(process.error());
   }
-  return CreateDeviceRecord(process ? (*process)->file : nullptr, GetDeviceKey(name),
-                            process && (HasOwnHolder(name) || UpdateRelayState(**process)));
+  const bool has_own_holder = HasHolder(name) && name.attachment_name.empty();
+  return CreateDeviceRecord(
+      process ? (*process)->file : nullptr, GetDeviceKey(name),
+      {.may_migrate = process && (has_own_holder || UpdateRelayState(**process)),
+       .is_qemu = monitor_.ReadCommandLine(client.process_id).value_or(CommandLine()).is_emulator});
 }
 
 Status VmRegistry::AddDevice(const ExportClient& client, const ExportInfo& info) {
   ExportName name = ExportName::Parse(client.export_name).value();
-  if (!HasOwnHolder(name)) return {};
+  if (const Result<bool> is_vm = IsVm(client, name); !is_vm || !*is_vm) {
+    return is_vm ? Status() : std::unexpected(is_vm.error());
+  }
   const Result<ProcessPointer> process = OpenProcess(client.process_id);
   if (!process) return std::unexpected(process.error());
   name.volume_id = info.layout.volume_id;
@@ -123,7 +117,9 @@ Status VmRegistry::AddDevice(const ExportClient& client, const ExportInfo& info)
 bool VmRegistry::AttachesWhileStopped(const ExportClient& client) const {
   const DiskPointer disk = FindVmDisk(client);
   if (!disk) return false;
-  if (disk->saved->GetState().origin != GuestOrigin::kIncoming) return IsPresumedHolder(*disk);
+  if (disk->saved->GetState().origin != GuestOrigin::kIncoming || disk->saved->IsNamed()) {
+    return IsPresumedHolder(*disk);
+  }
   return disk->layout && HasUnverifiedHandover(*disk->layout);
 }
 
@@ -135,10 +131,17 @@ void VmRegistry::OnDisconnected(const ExportClient& client, Disconnection discon
 }
 
 Result<bool> VmRegistry::IsVm(const ExportClient& client, const ExportName& name) const {
-  if (!HasOwnHolder(name)) return false;
-  if (client.is_vhost_user || name.volume_id != 0 || FindVmDisk(client)) return true;
-  const Result<CommandLine> command_line = monitor_.ReadCommandLine(client.process_id);
-  if (command_line) return command_line->is_emulator;
+  if (!HasHolder(name)) return false;
+  // A named attachment also serves a client whose process is unknown.
+  const bool needs_process =
+      name.attachment_name.empty() && (client.is_vhost_user || name.volume_id != 0);
+  if (needs_process || FindVmDisk(client)) return true;
+  Result<CommandLine> command_line = monitor_.ReadCommandLine(client.process_id);
+  if (command_line && !name.attachment_name.empty()) {
+    const Result<VmIdentity> vm = monitor_.Identify(client.process_id);
+    if (!vm) command_line = std::unexpected(vm.error());
+  }
+  if (command_line) return command_line->is_emulator || client.is_vhost_user;
   if (command_line.error().code != ErrorCode::kUnavailable) return false;
   return std::unexpected(command_line.error());
 }
@@ -148,7 +151,7 @@ VmRegistry::DiskPointer VmRegistry::FindVmDisk(const VmProcess& process, const E
   for (const DiskPointer& disk : std::views::reverse(process.disks)) {
     const ExportName& own = disk->saved->GetName();
     if (own.volume_name == name.volume_name && own.access == name.access &&
-        own.disk_number == name.disk_number && name.attachment_name.empty() &&
+        own.disk_number == name.disk_number && own.attachment_name == name.attachment_name &&
         (name.volume_id == 0 || name.volume_id == own.volume_id)) {
       return disk;
     }
@@ -167,10 +170,20 @@ Result<VmRegistry::DiskPointer> VmRegistry::PlugDisk(VmProcess& process, const E
                                                      const ExportInfo& info) {
   DiskPointer disk = FindVmDisk(process, name);
   if (disk && IsPlugged(*disk)) return disk;
+  ClearIncomingAfterArrival(process);
+  if (!disk && client.is_vhost_user && process.file->GetState().is_incoming &&
+      (name.attachment_name.empty() || UpdateRelayState(process))) {
+    if (Status detectable = monitor_.CheckPostCopyIsDetectable(process.vm.process_id);
+        !detectable) {
+      return std::unexpected(std::move(detectable.error()));
+    }
+  }
+  if (!disk && !name.attachment_name.empty()) return PlugNamedDisk(process, client, name, info);
   // The record names the process and not the disk, so only a disk without caches may take over.
   DiskPointer replaced_disk;
   for (const DiskPointer& other : process.disks) {
     const DiskState state = other->saved->GetState();
+    if (state.IsNamed()) continue;
     // A socket's path without the id is a link, which may lead to a new volume at a reconnect.
     if (client.is_vhost_user && state.is_vhost_user && state.plug_state == PlugState::kPlugged &&
         state.name.volume_name == name.volume_name) {
@@ -255,7 +268,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
   // Only QEMU shows in its command line that its guest has run elsewhere.
   Status saved = disk->saved->Update(SaveMode::kRequired, [&](DiskState& state) {
     if (client.has_completed_requests && state.origin == GuestOrigin::kKnown &&
-        !state.HasUsedVolume()) {
+        !state.HasUsedVolume() && !state.IsNamed()) {
       state.origin = GuestOrigin::kIncoming;
     }
   });
@@ -277,7 +290,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
     handle.error().message += DescribeReplug(process.file->GetState(), name);
   }
   // QEMU does not retry the first open of an NBD disk.
-  if (!client.is_vhost_user && state.origin == GuestOrigin::kKnown && !state.HasUsedVolume()) {
+  if (!client.is_vhost_user && (state.origin == GuestOrigin::kKnown || state.IsNamed()) &&
+      !state.HasUsedVolume()) {
     use.reset();
     OnDisconnected(*disk, Disconnection::kUnplugged);
   } else {
@@ -289,20 +303,29 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
 Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
                                                                VolumeLayout layout,
                                                                bool is_exclusive) {
-  const SessionClients session = disk->saved->GetSessionKey().clients;
+  if (disk->saved->GetState().origin == GuestOrigin::kLoaded && HasUnverifiedHandover(layout)) {
+    AcceptLoadedGuest(*disk);
+  }
+  const DiskState initial_state = disk->saved->GetState();
   ExportRouter::OpenRequest request{
       .layout = layout,
-      .session = session,
-      .access = {.is_read_only = session.is_read_only, .is_exclusive = is_exclusive},
+      .session = disk->saved->GetSessionKey().clients,
+      .access = {.is_read_only = initial_state.is_read_only, .is_exclusive = is_exclusive},
       .guest = disk->saved,
-      .is_resumed = !disk->saved->GetRequest().guest.versions.empty()};
+      .is_resumed = initial_state.HasUsedVolume()};
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
+  if (handle) {
+    Status admitted =
+        initial_state.IsNamed() ? BindNamedDisk(*disk, (*handle)->GetInfo()) : Status();
+    if (admitted) admitted = co_await CheckLoadedGuest(disk);
+    if (!admitted) handle = std::unexpected(std::move(admitted.error()));
+  }
   disk->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (!handle) co_return handle;
   disk->layout = std::move(layout);
   // QEMU itself reads an NBD disk before `Load`. A vhost-user request is always the guest's.
   if (const DiskState state = disk->saved->GetState();
-      state.is_vhost_user && state.origin == GuestOrigin::kIncoming) {
+      state.is_vhost_user && state.origin == GuestOrigin::kIncoming && !state.IsNamed()) {
     co_return MakeError(
         ErrorCode::kConflict,
         "the guest was migrated or restored without a record of using volume {0}, so the gateway "

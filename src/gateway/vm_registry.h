@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/guest_image.h"
 #include "gateway/process_directory.h"
 #include "gateway/vm_process.h"
 #include "metadata/waiting_vm.h"
@@ -15,13 +16,15 @@ namespace walbd {
 
 // Recognizes the clients that are virtual machines, opens their volumes with their guests' saved
 // versions, and makes them leave. Other clients pass through to the router. vm_registry.cc has the
-// front ends' side, vm_registry_migration.cc the relay's, and vm_registry_processes.cc the start
-// and the end of a process.
+// front ends' side, vm_registry_migration.cc the relay's, vm_registry_processes.cc the start and
+// the end of a process, and vm_registry_named.cc the disks that are named attachments.
 //
 // Invariants (P7):
 //   - A disk is in its process's file before its first attach.
 //   - While a disk is in that file, its VM reaches no other volume by a name without an id.
 //   - A token that the relay has stored is applied before the next open of its process.
+//   - A loaded guest is served only after its versions have been compared with the volumes'.
+//   - A named disk opens only the attachment that it opened first, and is its only writer.
 //   - A disk leaves only when it has no connection, and its VM has provably exited or unplugged it.
 //   - If the VM may still have a disconnected disk after an unplug, the file keeps its version.
 class VmRegistry final : public ExportProvider {
@@ -53,6 +56,7 @@ class VmRegistry final : public ExportProvider {
 
   // The two requests of relay_protocol.h.
   Task<Result<std::string>> SaveToken(uint32_t process_id);
+  // Fails with kUnavailable if the guest is neither refused nor the holder of all its volumes yet.
   Task<Status> LoadToken(uint32_t process_id);
 
   // Also repeats the failed writes of process files, and applies the tokens that the relay has
@@ -81,6 +85,13 @@ class VmRegistry final : public ExportProvider {
                                const ExportName& name, const ExportInfo& info);
   DiskPointer AddVmDisk(VmProcess& process, const ExportName& name);
 
+  DiskPointer PlugNamedDisk(VmProcess& process, const ExportClient& client, const ExportName& name,
+                            const ExportInfo& info);
+  // `info` of these two is that of an attached session. `own_disk` may be null.
+  Status BindNamedDisk(VmDisk& disk, const ExportInfo& info);
+  Status CheckNameIsFree(const ExportName& name, const ExportInfo& info,
+                         const VmDisk* own_disk) const;
+
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(DiskPointer disk, VolumeLayout layout,
                                                      bool is_exclusive = false);
@@ -96,12 +107,23 @@ class VmRegistry final : public ExportProvider {
   // Returns whether `process` is connected to the relay, and records that it has been.
   bool UpdateRelayState(const VmProcess& process) const;
   std::filesystem::path GetTokenPath(uint32_t process_id) const;
+  void ClearIncomingAfterArrival(VmProcess& process) const;
   // Fails if `process` is incoming, and neither a token nor the operator can vouch for its guest.
   Status CheckTokenCanArrive(const VmProcess& process, const VolumeLayout& layout) const;
   bool HasUnverifiedHandover(const VolumeLayout& layout) const;
   // Fails only if the token cannot be read or its content cannot be saved.
   Status ApplyStoredToken(const ProcessPointer& process);
+  void StartJoins(const ProcessPointer& process);
   Task<> Join(ProcessPointer process, DiskPointer disk);
+  Task<Result<std::unique_ptr<ExportHandle>>> LookUpAndAttach(DiskPointer disk);
+  // If the origin of `disk` is kLoaded, makes its session compare the guest's versions.
+  Task<Status> CheckLoadedGuest(DiskPointer disk);
+  static void AcceptLoadedGuest(VmDisk& disk);
+  // Attaches `disk` if it should be a holder. Fails if a token could not cover it.
+  Task<Status> PrepareSave(DiskPointer disk, TimePoint deadline,
+                           std::unique_ptr<ExportHandle>& handle);
+  // Returns a reader that uses the disk's session, or null if QEMU cannot write an image there.
+  ImageReader MakeImageReader(const DiskPointer& disk);
 
   EventLoop& loop_;
   ExportRouter& router_;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/backoff.h"
-#include "gateway/relay_protocol.h"
 #include "gateway/vm_registry.h"
 
 namespace walbd {
@@ -30,11 +29,7 @@ VmRegistry::VmRegistry(EventLoop& loop, ExportRouter& router, ProcessMonitor& mo
       monitor_(monitor),
       options_(std::move(options)),
       creator_start_(content.creator_start) {
-  for (const ProcessState& state : content.processes) {
-    const ProcessPointer process = AddProcess(state);
-    for (const DiskState& disk : state.disks)
-      AddVmDisk(*process, disk.name)->was_interrupted = true;
-  }
+  for (const ProcessState& state : content.processes) AddProcess(state);
 }
 
 VmRegistry::ProcessPointer VmRegistry::FindProcess(uint32_t process_id) const {
@@ -67,11 +62,9 @@ Result<VmRegistry::ProcessPointer> VmRegistry::OpenProcess(uint32_t process_id) 
 
 VmRegistry::ProcessPointer VmRegistry::AddProcess(const ProcessState& state) {
   const VmIdentity vm = state.vm;
-  const bool has_token_copy = !options_.relay_directory.empty() && !monitor_.HasExited(vm);
-  auto file = std::make_shared<ProcessFile>(
-      GetProcessFilePath(options_.directory, vm),
-      has_token_copy ? relay::GetSavedTokenPath(options_.relay_directory, vm.process_id) : "",
-      state);
+  auto file =
+      std::make_shared<ProcessFile>(GetProcessFilePath(options_.directory, vm),
+                                    monitor_.HasExited(vm) ? "" : options_.relay_directory, state);
   VmProcess& process = *processes_.emplace_back(std::make_shared<VmProcess>(vm, std::move(file)));
   process.exit_watch = monitor_.WatchExit(vm, [this, &process] {
     process.has_exited = true;
@@ -79,8 +72,10 @@ VmRegistry::ProcessPointer VmRegistry::AddProcess(const ProcessState& state) {
     process.exit_watch.reset();
   });
   process.has_exited = monitor_.HasExited(vm);
-  for (const DiskState& disk : state.disks) {
-    if (process.exit_watch || process.has_exited) break;
+  const ProcessState saved_state = process.file->GetState();
+  for (const DiskState& disk : saved_state.disks) {
+    AddVmDisk(process, disk.name)->was_interrupted = true;
+    if (process.exit_watch || process.has_exited || disk.IsNamed()) continue;
     spdlog::warn(
         "volume {0}: cannot tell when process {1} exits, for example because it ran on another "
         "host; if it has exited and `walbd volume info {0}` still lists it, run `walbd volume "
@@ -119,7 +114,9 @@ Task<> VmRegistry::Leave(ProcessPointer process, DiskPointer disk) {
   disk->join_handle.reset();
   disk->refusal.clear();
   std::string logged_message;
-  for (Backoff backoff = kLeaveBackoff; disk->saved->GetState().plug_state != PlugState::kUnplugged;
+  // A named attachment holds its volume until it is deleted.
+  for (Backoff backoff = kLeaveBackoff;
+       !disk->saved->IsNamed() && disk->saved->GetState().plug_state != PlugState::kUnplugged;
        co_await Sleep(loop_, backoff.TakeDelay())) {
     const Status status = co_await router_.EndAttachment(
         name.volume_name, disk->saved->GetSessionKey(), disk->saved, disk->layout);
@@ -130,9 +127,9 @@ Task<> VmRegistry::Leave(ProcessPointer process, DiskPointer disk) {
     }
   }
   const DiskState left_disk = disk->saved->GetState();
-  const bool may_reconnect =
-      !process->has_exited && (left_disk.origin == GuestOrigin::kLost ||
-                               (disk->was_interrupted && left_disk.HasUsedVolume()));
+  const bool may_reconnect = !process->has_exited && !left_disk.IsNamed() &&
+                             (left_disk.origin == GuestOrigin::kLost ||
+                              (disk->was_interrupted && left_disk.HasUsedVolume()));
   std::ignore = process->file->Update(SaveMode::kBestEffort, [&](ProcessState& state) {
     FindDisk(state, name)->plug_state = PlugState::kUnplugged;
     if (left_disk.is_vhost_user) state.devices.erase(GetDeviceKey(name));

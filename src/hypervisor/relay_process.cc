@@ -17,6 +17,7 @@
 
 #include "config/files.h"
 #include "gateway/relay_protocol.h"
+#include "gateway/vhost_user/post_copy.h"
 #include "hypervisor/unix_socket.h"
 #include "io/clock.h"
 
@@ -26,8 +27,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // QEMU's calls time out after 25 s.
-constexpr Duration kSaveReplyTimeout = 20s;
-constexpr Duration kLoadReplyTimeout = 2 * kLoadTimeout;
+constexpr Duration kCallTimeout = 20s;
+constexpr Duration kPostCopyLoadTimeout = 2 * kLoadTimeout;
 constexpr Duration kReconnectInterval = 20ms;
 constexpr std::string_view kLoadedSuffix = " loaded";
 
@@ -153,16 +154,20 @@ Status RelayProcess::WriteLockFile(bool has_loaded) const {
 }
 
 Result<std::string> RelayProcess::FetchToken() const {
-  const TimePoint deadline = ReadClock() + kSaveReplyTimeout;
+  const TimePoint deadline = ReadClock() + kCallTimeout;
   while (true) {
     const auto reply = CallGateway(directory_, kSaveRequest, process_id_, deadline);
     if (reply) return *reply;
     if (reply.error().code == ErrorCode::kNotFound) {
       if (std::optional<std::string> token = ReadSavedToken(directory_, process_id_)) return *token;
+    } else if (reply.error().code != ErrorCode::kTimeout &&
+               ::access(GetSavedTokenPath(directory_, process_id_).c_str(), F_OK) != 0) {
+      return MakeError(ErrorCode::kUnavailable, "the gateway's reply is lost: {}",
+                       reply.error().message);
     }
     if (ReadClock() + kReconnectInterval >= deadline) {
       return MakeError(ErrorCode::kUnavailable, "the gateway has not answered within {} s: {}",
-                       kSaveReplyTimeout / 1s, reply.error().message);
+                       kCallTimeout / 1s, reply.error().message);
     }
     std::this_thread::sleep_for(kReconnectInterval);
   }
@@ -182,12 +187,25 @@ Status RelayProcess::LoadToken(std::string_view token) {
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
   awaits_load_ = false;
 
-  const auto reply =
-      CallGateway(directory_, kLoadRequest, process_id_, ReadClock() + kLoadReplyTimeout);
-  if (reply) return *reply ? Status() : std::unexpected(reply->error());
-  spdlog::warn("VM process {}: the gateway checks the guest at its first request instead: {}",
-               process_id_, reply.error().message);
-  return {};
+  // QEMU never resumes the source of a post-copy, and that source still holds the volumes.
+  const bool is_post_copy = vhost_user::IsReceivingPostCopy(process_id_).value_or(false);
+  const TimePoint deadline = ReadClock() + (is_post_copy ? kPostCopyLoadTimeout : kCallTimeout);
+  for (;; std::this_thread::sleep_for(kReconnectInterval)) {
+    const auto reply = CallGateway(directory_, kLoadRequest, process_id_, deadline);
+    if (reply && !*reply) return std::unexpected(reply->error());
+    const std::string cause = reply ? **reply : reply.error().message;
+    if (cause.empty()) return {};
+    if (is_post_copy) {
+      spdlog::warn("VM process {}: the gateway checks the guest at its first request instead: {}",
+                   process_id_, cause);
+      return {};
+    }
+    if (ReadClock() + kReconnectInterval >= deadline) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the gateway has not attached the guest's volumes within {} s: {}",
+                       kCallTimeout / 1s, cause);
+    }
+  }
 }
 
 }  // namespace walbd::relay

@@ -26,7 +26,7 @@ class RelayProcess {
   bool AwaitsLoad() const { return awaits_load_; }
   // Returns the guest's token. Waits for an absent gateway for most of QEMU's timeout.
   Result<std::string> FetchToken() const;
-  // Fails only if the token cannot be stored or the gateway refuses it, and never for an outage.
+  // Succeeds once the guest holds its volumes. In post-copy, an outage does not make it fail.
   Status LoadToken(std::string_view token);
 
  private:

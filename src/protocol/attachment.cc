@@ -6,7 +6,7 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxLegacyFencedVmCount = 32;
+constexpr size_t kMaxFencedVmCount = 32;
 
 // Each conversion of the record must yield the same nonzero attachment id.
 Holder ConvertToHolder(const LegacyAttachment& attachment) {
@@ -14,12 +14,6 @@ Holder ConvertToHolder(const LegacyAttachment& attachment) {
   return {.attachment_id = (vm.boot_id ^ vm.process_token ^ (uint64_t{vm.process_id} << 32)) | 1,
           .gateway_name = attachment.gateway_name,
           .vm = vm};
-}
-
-void FenceLegacyVm(LegacyOwnership& legacy, const VmIdentity& vm) {
-  std::vector<VmIdentity>& fenced_vms = legacy.fenced_vms;
-  if (fenced_vms.size() >= kMaxLegacyFencedVmCount) fenced_vms.erase(fenced_vms.begin());
-  fenced_vms.push_back(vm);
 }
 
 }  // namespace
@@ -60,15 +54,24 @@ bool OwnershipRecord::IsFencedWithoutVersion(const VmIdentity& vm) const {
          (legacy.may_have_lost_writes && legacy.attachment && legacy.attachment->vm == vm);
 }
 
+void OwnershipRecord::FenceWithoutVersion(std::span<const VmIdentity> vms) {
+  std::vector<VmIdentity>& fenced_vms = legacy.fenced_vms;
+  while (!vms.empty() && !fenced_vms.empty() &&
+         fenced_vms.size() + vms.size() > kMaxFencedVmCount) {
+    fenced_vms.erase(fenced_vms.begin());
+  }
+  fenced_vms.insert(fenced_vms.end(), vms.begin(), vms.end());
+}
+
 void OwnershipRecord::SetAttachments(Attachments value, bool is_format_4) {
   is_format_4 |= attachments.has_value();
   if (!is_format_4 && value == GetAttachments()) return;
   const bool has_new_version = value.version != GetVersion();
-  if (legacy.destination) FenceLegacyVm(legacy, legacy.destination->attachment.vm);
+  if (legacy.destination) FenceWithoutVersion({&legacy.destination->attachment.vm, 1});
   if (legacy.attachment &&
       std::ranges::count(value.holders, legacy.attachment->vm, &Holder::vm) == 0 &&
       (has_new_version || legacy.may_have_lost_writes)) {
-    FenceLegacyVm(legacy, legacy.attachment->vm);
+    FenceWithoutVersion({&legacy.attachment->vm, 1});
   }
   LegacyOwnership previous = std::exchange(legacy, {});
   if (!is_format_4 || !has_new_version) legacy.fenced_vms = std::move(previous.fenced_vms);

@@ -99,8 +99,10 @@ struct OwnershipRecord {
   bool HasHolders() const { return !ListHolders().empty(); }
   std::vector<std::string> ListGatewayNames() const;  // Each once.
   bool NamesGateway(std::string_view gateway_name) const;
-  // Whether a command of release 0.3 has fenced `vm`, and the version has not changed since.
+  // Whether a command has fenced `vm` without a new version, and the version has not changed since.
   bool IsFencedWithoutVersion(const VmIdentity& vm) const;
+  // The record keeps all of `vms`, and the latest of earlier calls up to a total of 32.
+  void FenceWithoutVersion(std::span<const VmIdentity> vms);
 
   // Stores `value` in `attachments` if that is present or `is_format_4` is true. Otherwise `value`
   // has only holders that the record already has, or one writable VM.

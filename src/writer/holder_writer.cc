@@ -30,9 +30,12 @@ class HolderWriter final : public StandbyWriter {
   bool IsHolder() const override { return own_.has_value(); }
   bool IsReadOnlyHolder() const override { return own_ && own_->is_read_only; }
 
-  void LoadGuest(GuestState guest, Callback<> on_joined) override {
+  uint64_t GetAttachmentId() const override { return own_ ? own_->attachment_id : 0; }
+
+  void LoadGuest(GuestState guest, GuestOrigin origin, Callback<> on_joined) override {
     on_joined_ = std::move(on_joined);
     loaded_guest_ = std::move(guest);
+    loaded_origin_ = origin;
     ScheduleUpdate();
   }
 
@@ -112,7 +115,12 @@ class HolderWriter final : public StandbyWriter {
   // Each step waits until the guest's saved state is the one that the session relies on.
   void Update() override {
     if (is_saving_ || on_left_) return;
-    if (loaded_guest_) ApplyLoadedGuest();
+    if (loaded_guest_) {
+      if (const auto applied = ApplyLoadedGuest(); !applied) {
+        on_joined_ = nullptr;
+        return Stop(applied.error().error, applied.error().reason);
+      }
+    }
     if (needs_version_ || (IsInStandby() && HasWaitingWrites() && MayWrite())) PrepareVersion();
     if (has_unsaved_guest_) return SaveGuestState();
     if (IsOwner()) {
@@ -128,15 +136,26 @@ class HolderWriter final : public StandbyWriter {
     if (on_joined_) std::exchange(on_joined_, nullptr)();
   }
 
-  // An owner is a holder already, and so its record overrides the loaded state.
-  void ApplyLoadedGuest() {
+  // An owner keeps its epoch, whose record decides, because other clients may have requests in it.
+  std::expected<void, Refusal> ApplyLoadedGuest() {
+    if (!request_.vm) loaded_guest_->attachment_id = request_.guest.attachment_id;
     request_.guest = *std::exchange(loaded_guest_, std::nullopt);
-    request_.origin = GuestOrigin::kKnown;
+    request_.origin = loaded_origin_;
     new_version_.reset();
     has_unsaved_guest_ = false;
-    if (!IsOwner()) return Attach();
+    if (!IsOwner()) {
+      if (request_.origin == GuestOrigin::kLoaded) own_.reset();  // Only the attach can admit it.
+      Attach();
+      return {};
+    }
+    const OwnershipRecord& record = GetSession()->GetDecision().record;
+    const OwnershipResult admitted = DecideOwnership(
+        GetLayout(),
+        {.gateway_name = GetOptions().owner_name, .holder = request_, .has_attached = true},
+        {.record = record});
+    if (!admitted) return std::unexpected(admitted.error());
     GetSession()->GiveUpVersion();
-    ApplyRecord(GetSession()->GetDecision().record);
+    ApplyRecord(record);
     // The query completes only if no command has fenced the owner since its last request.
     GetAllocation(
         0, kBlockSize,
@@ -144,6 +163,7 @@ class HolderWriter final : public StandbyWriter {
           if (!on_left_) on_joined_ = std::move(on_joined);
           ScheduleUpdate();
         });
+    return {};
   }
 
   void PrepareVersion() {
@@ -234,6 +254,7 @@ class HolderWriter final : public StandbyWriter {
 
   HolderRequest request_;
   std::optional<GuestState> loaded_guest_;  // From LoadGuest until the next Update.
+  GuestOrigin loaded_origin_ = GuestOrigin::kKnown;
   // These three are from the last record that has admitted the session.
   std::optional<Holder> own_;
   VolumeVersion version_;

@@ -27,6 +27,10 @@ bool HasVersion(const GuestState& guest, VolumeVersion version) {
   return std::ranges::count(guest.versions, version) > 0;
 }
 
+bool IsCurrent(const GuestState& guest, VolumeVersion version) {
+  return guest.versions.empty() || HasVersion(guest, version);
+}
+
 // The remaining room is for the holders that cannot stay unrecorded.
 bool IsNearlyFull(const OwnershipRecord& record) {
   constexpr size_t kReservedSize = 512;
@@ -172,7 +176,7 @@ class Decider {
                     session_.gateway_name, name_);
     }
     const GuestState& guest = request.guest;
-    if ((guest.versions.empty() || HasVersion(guest, attachments_.version)) &&
+    if (IsCurrent(guest, attachments_.version) &&
         !record_.IsFencedWithoutVersion(request.vm.value_or(VmIdentity()))) {
       return {};
     }
@@ -243,6 +247,16 @@ class Decider {
 
   Admission Resume(const HolderRequest& request) {
     Holder& own = holders_[FindOwn() - holders_.data()];
+    if (request.origin == GuestOrigin::kLoaded) {
+      if (!IsCurrent(request.guest, attachments_.version)) {
+        return Refuse(RefusalReason::kOutdated,
+                      "volume {} has been written since the guest's state was saved, or that state "
+                      "has no version of it, so the state is outdated; boot the guest again",
+                      name_);
+      }
+      // A successor now has a guest, which its predecessor's next write outdates.
+      if (!own.vm) own.predecessor_id = 0;
+    }
     // The state of an unverified VM has arrived, and shows that it runs its predecessor's guest.
     if (own.waits_for_predecessor && own.predecessor_id == request.guest.attachment_id) {
       own.attachment_id = own.predecessor_id;
@@ -334,10 +348,25 @@ class Decider {
   }
 
   Admission Apply(const ForcedDetachCommand& command) {
-    Fence([&command](const Holder& holder) {
+    const auto is_fenced = [&command](const Holder& holder) {
       return command.gateway_name.value_or(holder.gateway_name) == holder.gateway_name;
-    });
+    };
+    const auto is_writer = [](const Holder& holder) { return !holder.is_read_only; };
+    if (command.gateway_name && record_.attachments && !FindHolder(is_writer)) {
+      FenceReaders(is_fenced);
+    }
+    Fence(is_fenced);
     return {};
+  }
+
+  // A new version would outdate the guests of the other gateways, although nothing has written.
+  void FenceReaders(const auto& is_fenced) {
+    std::vector<VmIdentity> vms;
+    for (const Holder& holder : holders_) {
+      if (holder.vm && is_fenced(holder)) vms.push_back(*holder.vm);
+    }
+    record_.FenceWithoutVersion(vms);
+    RemoveHolders(is_fenced);
   }
 
   void Fence(const auto& is_fenced) {
@@ -431,7 +460,7 @@ const Holder* FindOwnHolder(const Attachments& attachments, const std::string& g
 }
 
 bool IsUnrecordedReader(const OwnershipRecord& record, const HolderRequest& request) {
-  return request.vm && request.is_read_only &&
+  return request.vm && request.is_read_only && !record.IsFencedWithoutVersion(*request.vm) &&
          (record.legacy.has_had_read_only_vm || IsNearlyFull(record)) &&
          HasVersion(request.guest, record.GetVersion());
 }

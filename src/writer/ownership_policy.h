@@ -10,8 +10,10 @@
 //   Write  A session writes only under a version that it has committed itself, and only while no
 //          holder but its successors is beside it. Committing a version removes the other holders.
 //   Read   A holder has therefore missed no write, and may read for as long as it is one.
+//   Load   A holder that loads another guest state needs the current version, as a joining VM does.
 //   Leave  A VM stops being a holder by LeaveCommand, or when its gateway has proof of its exit.
 //   Force  A command that fences a holder commits a version, so that the holder cannot join again.
+//          If it fences only one gateway's readers, it lists them instead, and outdates no guest.
 //
 // A guest's state leaves its process only through Writer::SaveGuest, which makes the session give
 // up its version. So no write happens under a version that another process knows.

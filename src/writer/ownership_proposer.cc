@@ -50,7 +50,10 @@ void OwnershipProposer::RequestWrites(std::optional<VolumeVersion> version) {
   generates_versions_ = !IsVm();
 }
 
-void OwnershipProposer::GiveUpVersion() { session_.own_version = session_.new_version = {}; }
+void OwnershipProposer::GiveUpVersion() {
+  session_.own_version = session_.new_version = {};
+  generates_versions_ = false;
+}
 
 bool OwnershipProposer::MayForce() const {
   return session_.handover_generation == 0 ||
@@ -177,7 +180,7 @@ void OwnershipProposer::OnCommitted() {
   // GiveUpVersion may have run since the proposal.
   const bool has_version = generates_versions_ || attachments.version == session_.own_version ||
                            attachments.version == session_.new_version;
-  GiveUpVersion();
+  session_.own_version = session_.new_version = {};
   if (decision_.may_write && has_version) session_.own_version = attachments.version;
   if (!session_.holder) return;
   // The session has now used the volume, whatever it knew before.

@@ -12,8 +12,8 @@
 
 namespace walbd {
 
-// What a gateway knows about the state of a VM's guest. It matters only while the record does not
-// name the VM: a holder has missed no write.
+// What a gateway knows about the state of a VM's guest. Except for kLoaded, it matters only while
+// the record does not name the VM: a holder has missed no write.
 enum class GuestOrigin : uint8_t {
   kKnown,  // The GuestState is complete. The VM joins if that has no version or the current one.
   // The guest's state has yet to arrive (Writer::LoadGuest). The VM joins only a free volume that
@@ -22,6 +22,9 @@ enum class GuestOrigin : uint8_t {
   kIncoming,
   kLostNamedById,  // The gateway has lost the GuestState. The VM joins only an unwritten volume.
   kLost,           // As kLostNamedById, but the disk may be another volume. The VM never joins.
+  // Like kKnown, but the guest has been replaced since its process may have become a holder. A
+  // holder too is admitted only if the GuestState has no version or the current one.
+  kLoaded,
 };
 
 // The holder that a session serves. Exactly one of `vm` and `name` is set.

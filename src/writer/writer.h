@@ -104,14 +104,18 @@ class Writer : public Volume {
   // Whether the record names the session's holder as read-only. Valid after on_attached.
   virtual bool IsReadOnlyHolder() const { return false; }
 
-  // The next four functions require `holder.vm`, and may be called in any state.
+  // That of the session's holder, or 0 if the record names none. Valid after on_attached.
+  virtual uint64_t GetAttachmentId() const { return 0; }
+
+  // The next four functions require `holder`, and may be called in any state.
 
   // Whether the last record that the session has seen names its VM.
   virtual bool IsHolder() const { return false; }
-  // Gives an incoming VM its guest's state, which the caller has already saved with origin kKnown.
-  // Later requests wait for the join. `on_joined` runs when the VM is a holder, and on_stopped if
-  // it is refused. Without a quorum neither runs.
-  virtual void LoadGuest(GuestState /*guest*/, Callback<> /*on_joined*/) {}  // NOLINT(*value-param)
+  // Gives the holder its guest's state, which the caller has already saved with `origin`, kKnown or
+  // kLoaded. Later requests wait for the join. `on_joined` runs when the guest is admitted, and
+  // on_stopped if it is refused. Without a quorum neither runs.
+  // NOLINTNEXTLINE(*value-param)
+  virtual void LoadGuest(GuestState /*guest*/, GuestOrigin /*origin*/, Callback<> /*on_joined*/) {}
   // Returns the state that goes into a migration or a saved state. The next write commits a version
   // that the result does not contain.
   virtual GuestState SaveGuest() { return {}; }

@@ -94,7 +94,6 @@ def test_readers_share_a_volume(hosts):
 
 @on_either_host
 def test_predecessor_never_writes_after_its_successor(hosts, gateway):
-    """Neither QEMU has the dbus-vmstate object's help: the orchestrator vouches for the guest."""
     create_attachment(hosts, "source")
     source = hosts.start_qemu(get_named_arguments(hosts, "source", "gateway0"))
     source.write(0, "a")
@@ -115,6 +114,59 @@ def test_predecessor_never_writes_after_its_successor(hosts, gateway):
     assert not source.has_succeeded(request)
     run_attachment(hosts, "delete", "source")
     assert destination.read(0) == "c"
+
+
+def start_named_vm(hosts, name, gateway="gateway0"):
+    create_attachment(hosts, name, gateway)
+    return hosts.start_vm(gateway, ["--attachment", name])
+
+
+def test_guest_is_restored_only_if_no_other_client_has_written(hosts):
+    vm = start_named_vm(hosts, "first")
+    vm.write(0, "a")
+    path = hosts.save_vm(vm)
+    vm.kill()
+    vm = hosts.restore_vm(path, options=["--attachment", "first"])
+    assert vm.read(0) == "a"
+    vm.write(0, "b")
+    vm.kill()
+    run_attachment(hosts, "delete", "first")
+    create_attachment(hosts, "second", "gateway1")
+    hosts.assert_restore_is_refused(path, "gateway1", options=["--attachment", "second"])
+    assert hosts.start_vm("gateway1", ["--attachment", "second"]).read(0) == "b"
+
+
+def test_write_of_a_resumed_source_fences_its_successor(hosts):
+    source = start_named_vm(hosts, "source")
+    source.write(0, "a")
+    create_attachment(hosts, "destination", "gateway1", "--predecessor", "source")
+    destination = hosts.migrate_vm(source, options=["--attachment", "destination"])
+    source.execute("cont")
+    source.write(0, "b")
+    hosts.assert_fenced(destination, "has no attachment destination")
+    assert source.read(0) == "b"
+
+
+def test_fenced_vm_does_not_return_under_a_later_attachment_of_its_name(hosts):
+    fenced_vm = start_named_vm(hosts, "job")
+    fenced_vm.write(0, "a")
+    with fenced_vm.suspend_process():
+        run_attachment(hosts, "delete", "job")
+        hosts.restart_gateway()
+        create_attachment(hosts, "job")
+    hosts.assert_fenced(fenced_vm, "was fenced")
+    vm = hosts.start_vm(options=["--attachment", "job"])
+    assert vm.read(0) == "a"
+    vm.write(0, "b")
+
+
+@on_nbd
+def test_second_vm_with_the_same_attachment_is_refused(hosts):
+    vm = start_named_vm(hosts, "job")
+    vm.write(0, "a")
+    hosts.restart_gateway()
+    assert f"VM process {vm.pid}" in get_start_error(get_named_arguments(hosts, "job", "gateway0"))
+    vm.write(0, "b")
 
 
 @on_nbd

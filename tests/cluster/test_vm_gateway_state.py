@@ -114,6 +114,19 @@ def test_gateway_that_cannot_save_a_process_file_refuses_the_vm(cluster, hosts):
     hosts.start_owner()
 
 
+@pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+def test_vm_migrates_while_a_gateway_cannot_write_its_process_files(cluster, hosts, gateway):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination()
+    destination.execute("query-status")  # It has opened its disk.
+    (path,) = (cluster.directory / gateway).glob("processes-*")
+    path.rename(path.with_name("moved"))
+    path.touch()
+    source.migrate_to(destination, uri)
+    assert destination.read(0) == "a"
+    destination.write(0, "b")
+
+
 @on_vhost_user
 @pytest.mark.parametrize("is_first_vm,is_first_start", [
     (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(

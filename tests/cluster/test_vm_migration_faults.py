@@ -1,10 +1,12 @@
 """Gateways and nodes fail during a migration. The migration completes, or its source runs on."""
 
+import socket
+
 import pytest
 
 from harness.attachments import VmHosts, on_either_host, on_nbd, on_qemu_10, on_vhost_user
 from harness.cluster import MIB, NODES
-from harness.processes import wait_until
+from harness.processes import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -235,33 +237,70 @@ def test_switchover_completes_the_available_requests(hosts, qemu_version):
     assert source.read(19) == "c"
 
 
-@on_qemu_10
-@pytest.mark.parametrize("outage", ["quorum", "gateway"])
-@pytest.mark.parametrize("has_other_writer", [False, True])
-def test_outage_at_the_destination_defers_the_check_to_the_first_request(
-        cluster, hosts, qemu_version, outage, has_other_writer):
+def start_migration_in_outage(cluster, hosts, outage):
+    """Returns the source and the destination, once that has passed the guest's token to its relay."""
     source = hosts.start_owner()
     destination, uri = hosts.start_destination(arguments=["-S"])
     if outage == "quorum":
         cluster.pause(*NODES)
     else:
         kill_gateway(hosts, destination, "gateway1")
-    source.migrate_to(destination, uri)
-    if outage == "quorum":
-        kill_gateway(hosts, destination, "gateway1")
-        cluster.resume(*NODES)
-    source.kill()
+    source.start_migration(uri)
+    hosts.wait_for_token(destination)
+    return source, destination
+
+
+@on_qemu_10
+@pytest.mark.parametrize("outage", ["quorum", "gateway"])
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_switchover_waits_for_the_end_of_an_outage_at_the_destination(
+        cluster, hosts, qemu_version, outage, has_other_writer):
+    source, destination = start_migration_in_outage(cluster, hosts, outage)
+    with destination.suspend_process():
+        if outage == "quorum":
+            cluster.kill("gateway1")
+            cluster.resume(*NODES)
+        source.kill()
+        if has_other_writer:
+            hosts.run_volume("detach", "--force")  # The destination's join may have been committed.
+            hosts.write_from_other_vm("b")
+        cluster.start("gateway1")
     if has_other_writer:
-        hosts.run_volume("detach", "--force")  # The destination's join may have been committed.
-        hosts.write_from_other_vm("b")
-    start_gateway(hosts, destination, "gateway1")
-    destination.execute("cont")
-    if has_other_writer:
-        hosts.assert_fenced(destination)
+        assert "org.walbd.Refused" in destination.wait_for_exit()
         assert hosts.read_block(0) == "b"
     else:
+        destination.wait_for_migration("completed")
+        assert destination.pid in [
+            holder["process_id"] for holder in hosts.volume.get_info()["holders"]]
+        destination.execute("cont")
         destination.write(1, "c")
         assert destination.read(0) == "a"
+
+
+@on_nbd
+def test_migration_fails_if_the_destination_cannot_hold_the_volume(cluster, hosts):
+    source, destination = start_migration_in_outage(cluster, hosts, "gateway")
+    source.wait_for_migration("failed")
+    assert "has not attached the guest's volumes" in destination.wait_for_exit()
+    wait_until(source.is_running, "the source runs")
+    source.write(0, "b")
+
+
+@on_vhost_user
+def test_migration_fails_if_the_reply_of_the_source_gateway_is_lost(cluster, hosts):
+    """That reply may have been the only refusal for a lost dirty log."""
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination()
+    path = cluster.directory / "gateway0" / "relay" / "gateway.sock"
+    moved_path = path.rename(path.with_name("moved.sock"))
+    with socket.create_server(str(path), family=socket.AF_UNIX) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
+        source.start_migration(uri)
+        with listener.accept()[0] as connection:
+            assert connection.recv(64).startswith(b"save")
+            moved_path.rename(path)
+    assert_source_runs_on(source, destination)
+    hosts.migrate_vm(source).write(0, "b")
 
 
 @on_vhost_user

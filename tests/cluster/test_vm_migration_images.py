@@ -99,6 +99,29 @@ def test_qcow2_disk_migrates_and_its_source_exits(hosts, image, qemu_version, ha
                 "-c", "read -P 2 64k 4k")
 
 
+@on_nbd
+@pytest.mark.parametrize("feature", ["lazy_refcounts", "bitmap"])
+def test_save_of_an_image_that_qemu_writes_at_its_close_fails_or_can_be_restored(
+        cluster, hosts, image, directory, qemu_version, feature):
+    options = ["-o", "lazy_refcounts=on"] if feature == "lazy_refcounts" else []
+    run_command("qemu-img", "create", "-f", "qcow2", *options, image.get_uri(), "2M")
+    if feature == "bitmap":
+        run_command("qemu-img", "bitmap", "--add", "-f", "qcow2", image.get_uri(), "backup")
+    arguments = get_layered_arguments(image, "gateway0", "qcow2")
+    vm = hosts.start_vm(arguments=arguments)
+    assert vm.run_qemu_io("top", "write -q -P 1 0 4k") == ""
+    if qemu_version == 7:
+        vm.start_migration(f"exec:cat >{directory}/refused")
+        vm.wait_for_migration("failed")
+        assert "lazy refcounts or a persistent bitmap" in cluster.read_log("gateway0")
+    else:
+        path = hosts.save_and_kill_vm(vm)
+        vm = hosts.start_vm(arguments=[*arguments, "-incoming", f"exec:cat {path}"])
+        vm.wait_for_migration("completed")
+    cluster.wait_until(vm.is_running, "the guest runs")
+    assert vm.run_qemu_io("top", "write -q -P 2 64k 4k") == ""
+
+
 @on_vhost_user
 @pytest.mark.parametrize("qemu_version, restarts_gateway", [(7, False), (10, False), (10, True)],
                          indirect=["qemu_version"])

@@ -9,7 +9,7 @@ import pytest
 from harness.attachments import on_qemu_10, on_vhost_user
 from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.processes import run_command, wait_until
-from harness.scripted_vm import get_vm_arguments
+from harness.scripted_vm import get_start_error, get_vm_arguments
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -25,12 +25,6 @@ class PausedMigrationError(Exception):
     """The destination has stopped receiving pages."""
 
 
-class MissingPageError(Exception):
-    """A write has stored zeros in place of a page that had not arrived."""
-
-
-USES_MISSING_PAGE = pytest.mark.xfail(strict=True, raises=MissingPageError,
-                                      reason="journal/bugs/hidden_post_copy_uses_missing_page.md")
 MAY_PAUSE = pytest.mark.xfail(strict=False, raises=PausedMigrationError,
                               reason="journal/bugs/gateway_crash_pauses_post_copy.md")
 LOSES_GUEST = pytest.mark.xfail(strict=True, raises=LostGuestError,
@@ -242,14 +236,21 @@ def test_qemu_that_proc_hides_refuses_post_copy(cluster, hosts, qemu_version):
 
 
 @on_vhost_user
+@pytest.mark.root
+def test_destination_whose_post_copy_would_be_hidden_does_not_start(cluster, hosts, qemu_version):
+    restart_gateway_without_ptrace(cluster)
+    get_start_error([*hosts.get_arguments("gateway1"), "-incoming", "defer",
+                     "-name", "debug-threads=off"])
+    assert "-name debug-threads=on" in cluster.read_log("gateway1")
+
+
+@on_vhost_user
 @on_qemu_10
 @pytest.mark.root
-@pytest.mark.parametrize("has_thread_names", [True, pytest.param(False, marks=USES_MISSING_PAGE)])
 def test_gateway_that_has_missed_a_hidden_post_copy_uses_no_missing_page(
-        cluster, hosts, qemu_version, has_thread_names):
+        cluster, hosts, qemu_version):
     restart_gateway_without_ptrace(cluster)
-    source, destination = start_vms(
-        hosts, [] if has_thread_names else ["-name", "debug-threads=off"])
+    source, destination = start_vms(hosts)
     kill_destination_gateway(cluster, destination)
     enable_post_copy(source, destination)
     start_migration(hosts, source, destination)
@@ -257,13 +258,8 @@ def test_gateway_that_has_missed_a_hidden_post_copy_uses_no_missing_page(
     cluster.start("gateway1")
     destination.write(1, "b")
     requests = submit_requests_for_missing_pages(destination)
-    if not has_thread_names:
-        destination.wait_for(requests[0])
-        if hosts.read_block(2, "--live", "--gateway", "gateway1") != "U":
-            raise MissingPageError
-    else:
-        assert hosts.read_block(2, "--live", "--gateway", "gateway1") == "\0"
-        assert not set(requests) & set(destination.list_completions())
+    assert hosts.read_block(2, "--live", "--gateway", "gateway1") == "\0"
+    assert not set(requests) & set(destination.list_completions())
     complete_post_copy(source, destination)
     assert_requests_used_arrived_pages(destination, requests)
     assert_read_into_hole_completes(destination)
@@ -279,7 +275,8 @@ def test_gateway_that_has_missed_a_hidden_pre_copy_serves_holes(cluster, hosts, 
     kill_destination_gateway(cluster, destination)
     start_migration(hosts, source, destination)
     source.execute("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
-    source.complete_migration(destination)
+    hosts.wait_for_token(destination)
     cluster.start("gateway1")
+    source.complete_migration(destination)
     assert_read_into_hole_completes(destination)
     destination.write(0, "c")

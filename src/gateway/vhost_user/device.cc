@@ -228,7 +228,7 @@ Status Device::HandleQueueMessage(Message& message) {
       queue.base = value;
       return {};
     case RequestType::kGetQueueBase:
-      if (Status stopped = StopQueue(queue); !stopped) return stopped;
+      StopQueue(queue);
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
     case RequestType::kSetQueueAddresses:
       queue.addresses = message.GetPayload<vhost_vring_addr>();
@@ -271,8 +271,9 @@ Status Device::SetFeatures(uint64_t features) {
   memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
   // A guest keeps the features of an earlier connection, whatever this one has offered.
   has_read_only_feature_ = (features & kFeatureReadOnly) != 0;
-  const Status status = CheckFeatures(features, kFeatures | kFeatureReadOnly);
-  return status && record_ ? record_->SetDirtyLogEnabled(memory_.IsLoggingEnabled()) : status;
+  Status status = CheckFeatures(features, kFeatures | kFeatureReadOnly);
+  if (status && record_) record_->SetDirtyLogEnabled(memory_.IsLoggingEnabled());
+  return status;
 }
 
 Status Device::SetLog(const Message& message) {
@@ -327,6 +328,7 @@ Status Device::CreateInflightRegion(const Message& message) {
   auto description = message.GetPayload<InflightDescription>();
   const Result<FileDescriptor> file = InflightRegion::CreateFile(description);
   if (!file) return std::unexpected(file.error());
+  has_new_inflight_region_ = true;
   return SendReply(message, GetBytes(description), std::array{file->Get()});
 }
 
@@ -355,7 +357,11 @@ Status Device::StartQueue(size_t index) {
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, next_fetch_counter_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
-  if (Status saved = record_ ? record_->SetQueuesRunning(true) : Status(); !saved) return saved;
+  // A driver starts with empty rings after a reset, so this one comes from a saved state.
+  if (record_ && has_new_inflight_region_ && (*ring)->GetUsedIndex() != 0) {
+    if (Status checked = record_->CheckLoadedGuest(); !checked) return checked;
+  }
+  if (record_) record_->SetQueuesRunning(true);
   // A migrated or restored guest has the size that another process has read.
   const bool has_guest_arrived = reported_size_bytes_ && !has_stopped_queue_ &&
                                  !HasCompletedRequests() && (*ring)->GetUsedIndex() != 0;
@@ -367,13 +373,13 @@ Status Device::StartQueue(size_t index) {
   return {};
 }
 
-Status Device::StopQueue(Queue& queue) {
+void Device::StopQueue(Queue& queue) {
   queue.is_stopping = false;
-  if (!queue.ring) return {};
+  if (!queue.ring) return;
   has_stopped_queue_ = true;
+  has_new_inflight_region_ = false;
   queue.base = std::exchange(queue.ring, nullptr)->Stop();
-  const bool is_last = IsSuspended() && !HasRecoveredRequests();
-  return record_ && is_last ? record_->SetQueuesRunning(false) : Status();
+  if (record_ && IsSuspended() && !HasRecoveredRequests()) record_->SetQueuesRunning(false);
 }
 
 bool Device::HasRecoveredRequests() const {

@@ -135,7 +135,7 @@ class Device {
   Status CreateInflightRegion(const Message& message);
   Status SetInflightRegion(const Message& message);
   Status StartQueue(size_t index);
-  Status StopQueue(Queue& queue);
+  void StopQueue(Queue& queue);
   // Whether any queue, started or not, has a request that a previous back end left unfinished and
   // that has not been fetched again.
   bool HasRecoveredRequests() const;
@@ -163,6 +163,9 @@ class Device {
   bool has_started_handshake_ = false;
   bool has_completed_handshake_ = false;
   bool has_stopped_queue_ = false;
+  // The front end has asked for an in-flight region since the last stop, as QEMU does after a
+  // reset.
+  bool has_new_inflight_region_ = false;
   bool is_served_ = false;
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;

@@ -95,7 +95,7 @@ bool ArePagesPresent(std::span<uint8_t> bytes) {
          0;
 }
 
-Result<bool> HasPostCopyThread(uint32_t process_id) {
+static Result<bool> HasThread(uint32_t process_id, bool (*matches_name)(std::string_view)) {
   const std::filesystem::path directory = fmt::format("/proc/{}/task", process_id);
   for (int attempt = 0; attempt < kMaxThreadScanCount; ++attempt) {
     std::error_code error;
@@ -113,11 +113,31 @@ Result<bool> HasPostCopyThread(uint32_t process_id) {
       std::ifstream file(thread / "comm");
       std::string name;
       if (!std::getline(file, name)) is_complete = false;
-      if (std::ranges::find(kFaultThreadNames, name) != kFaultThreadNames.end()) return true;
+      if (matches_name(name)) return true;
     }
     if (is_complete) return false;
   }
   return true;
+}
+
+Result<bool> HasPostCopyThread(uint32_t process_id) {
+  return HasThread(process_id, [](std::string_view name) {
+    return std::ranges::find(kFaultThreadNames, name) != kFaultThreadNames.end();
+  });
+}
+
+// QEMU names all of its threads or none, and creates those of its CPUs before any device.
+Status CheckPostCopyIsDetectable(uint32_t process_id) {
+  const auto is_cpu_thread = [](std::string_view name) { return name.contains("CPU"); };
+  if (HasPostCopyUserfaultfd(process_id).has_value() ||
+      HasThread(process_id, is_cpu_thread).value_or(false)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "process {} receives a guest, and /proc shows the gateway neither its file "
+                   "descriptors nor thread names, so a restarted gateway could not detect a "
+                   "post-copy migration; start QEMU with `-name debug-threads=on`",
+                   process_id);
 }
 
 Result<bool> IsReceivingPostCopy(uint32_t process_id) {

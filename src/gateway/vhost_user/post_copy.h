@@ -39,4 +39,7 @@ Result<bool> IsReceivingPostCopy(uint32_t process_id);
 // Fails unless all of the above work on this host, and for `process_id` without the fallback.
 Status CheckPostCopySupport(uint32_t process_id);
 
+// Fails if IsReceivingPostCopy could miss a post-copy of this QEMU, whose devices exist.
+Status CheckPostCopyIsDetectable(uint32_t process_id);
+
 }  // namespace walbd::vhost_user

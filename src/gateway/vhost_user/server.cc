@@ -1,7 +1,9 @@
 #include "gateway/vhost_user/server.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -22,6 +24,7 @@ constexpr Duration kSizeTimeout = 3s;
 constexpr Duration kLookupInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kPreviousDevicePollInterval = 1ms;
 
 }  // namespace
 
@@ -117,8 +120,18 @@ class Server::Session {
     return {};
   }
 
+  // Until its thread sees the close, such a device changes the rings that this one would read.
+  bool HasPreviousDevice() const {
+    return std::ranges::any_of(server_.sessions_, [this](const auto& entry) {
+      const Session& other = *entry.second;
+      return other.lent_socket_ && other.client_.process_id == client_.process_id &&
+             other.name_.volume_name == name_.volume_name && other.lent_socket_->HasPeerClosed();
+    });
+  }
+
   void HandleMessages() {
     watches_.clear();  // A message may close the back-end channel.
+    if (HasPreviousDevice()) return handshake_timer_.Start(kPreviousDevicePollInterval);
     // A refusal must precede the reply that has waited for the size, which ends the handshake.
     Status status = AddDeviceAtHandshake();
     if (status) status = device_->HandleMessages();
@@ -175,6 +188,8 @@ class Server::Session {
     attaches_while_stopped_ = false;
     is_writable_ = !device_->IsReadOnly();
     if (is_writable_) server_.writable_disks_.insert(GetDisk());
+    FileDescriptor socket(::fcntl(device_->GetSocket().GetDescriptor(), F_DUPFD_CLOEXEC, 0));
+    if (socket.IsValid()) lent_socket_.emplace(std::move(socket));
     auto lease = std::make_unique<DeviceLease>();
     lease->device = std::move(device_);
     lease->on_returned = [this, &loop = server_.loop_,
@@ -191,6 +206,7 @@ class Server::Session {
 
   void OnDeviceReturned(std::unique_ptr<Device> device) {
     if (is_writable_) server_.writable_disks_.erase(GetDisk());
+    lent_socket_.reset();
     device_ = std::move(device);
     device_ ? HandleMessages() : removal_timer_.Defer();
   }
@@ -208,9 +224,10 @@ class Server::Session {
   ExportClient client_;
   // A VM that has the volume is served again as soon as it reconnects, even if it is paused.
   bool attaches_while_stopped_;
-  bool has_device_ = false;         // The provider knows of the current handshake.
-  bool is_writable_ = false;        // As of the last LendDevice.
-  std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
+  bool has_device_ = false;                   // The provider knows of the current handshake.
+  bool is_writable_ = false;                  // As of the last LendDevice.
+  std::unique_ptr<Device> device_;            // Null while it is lent, and after a failure.
+  std::optional<MessageSocket> lent_socket_;  // A duplicate, which only shows the peer's close.
   std::vector<std::unique_ptr<Watch>> watches_;
   std::string last_error_message_;
   TimePoint next_warning_time_;

@@ -105,6 +105,11 @@ class VmHosts:
         source.migrate_to(destination, uri)
         return destination
 
+    def wait_for_token(self, destination: ScriptedVm) -> None:
+        """Waits until `destination` has passed its guest's token to the relay of gateway1."""
+        lock_path = self.cluster.directory / "gateway1" / "relay" / f"{destination.pid}.lock"
+        self.cluster.wait_until(lambda: "loaded" in lock_path.read_text(), "the token has arrived")
+
     def assert_migration_is_refused(self, source: ScriptedVm, gateway: str = "gateway1",
                                     reason: str = OUTDATED, options: Iterable[str] = ()) -> None:
         """`reason` is that of a refusal at the destination. The source's gateway may refuse."""

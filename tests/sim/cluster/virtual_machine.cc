@@ -71,11 +71,12 @@ void VirtualMachine::Load(const SavedGuest& guest) {
   if (client_ == nullptr) return;
   Writer* writer = client_->session.GetWriter();
   if (writer == nullptr) return client_->session.Close();
-  writer->LoadGuest(guest.state, [this, begin_time = volume_.attachments.AdvanceTime()] {
-    cluster_.GetSimulation().CountEvent("client.vm_joined_at_load");
-    cluster_.GetChecker().Expect(volume_.attachments.RecordAttach(index_, begin_time),
-                                 volume_.name);
-  });
+  writer->LoadGuest(guest.state, GuestOrigin::kKnown,
+                    [this, begin_time = volume_.attachments.AdvanceTime()] {
+                      cluster_.GetSimulation().CountEvent("client.vm_joined_at_load");
+                      cluster_.GetChecker().Expect(
+                          volume_.attachments.RecordAttach(index_, begin_time), volume_.name);
+                    });
 }
 
 void VirtualMachine::LoseGatewayState(GuestOrigin origin) {

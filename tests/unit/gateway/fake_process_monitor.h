@@ -17,7 +17,9 @@ class FakeProcessMonitor final : public ProcessMonitor {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
   Result<CommandLine> ReadCommandLine(uint32_t process_id) const override {
-    return CommandLine{.is_emulator = true, .is_incoming = incoming_ids.contains(process_id)};
+    return CommandLine{.is_emulator = true,
+                       .is_incoming = incoming_ids.contains(process_id),
+                       .lacks_vmstate_object = ids_without_object.contains(process_id)};
   }
   ProcessStart GetGatewayStart() const override { return {.ticks = gateway_start_ticks}; }
   // Every process has started at tick 1.
@@ -40,6 +42,7 @@ class FakeProcessMonitor final : public ProcessMonitor {
 
   std::map<uint32_t, uint64_t> tokens = {{1, 101}, {2, 102}, {3, 103}};
   std::set<uint32_t> incoming_ids = {3};
+  std::set<uint32_t> ids_without_object;
   uint64_t gateway_start_ticks = 0;
 
  private:

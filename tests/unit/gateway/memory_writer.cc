@@ -27,9 +27,9 @@ void MemoryWriter::EndAttachment(Callback<> done) {
   timer_.Defer();
 }
 
-void MemoryWriter::LoadGuest(GuestState guest, Callback<> on_joined) {
+void MemoryWriter::LoadGuest(GuestState guest, GuestOrigin origin, Callback<> on_joined) {
   holder_.guest = std::move(guest);
-  holder_.origin = GuestOrigin::kKnown;
+  holder_.origin = origin;
   on_joined_ = std::move(on_joined);
   timer_.Defer();
 }
@@ -98,14 +98,21 @@ void MemoryWriter::Submit(uint64_t offset, uint64_t size, Callback<> operation) 
 Status MemoryWriter::Join() {
   if (volume_.attach_error) return std::unexpected(*volume_.attach_error);
   const auto conflict = MakeError(ErrorCode::kConflict, "another client has the volume");
-  if (!holder_.vm) return volume_.writer == this && volume_.holders.empty() ? Status() : conflict;
   GuestState& guest = holder_.guest;
+  const bool is_outdated = !guest.versions.empty() && guest.versions.back() != volume_.version;
+  const auto refusal = MakeError(ErrorCode::kPermissionDenied, "the guest is outdated");
+  if (holder_.origin == GuestOrigin::kLoaded) {
+    if (is_outdated) return refusal;
+    holder_.origin = GuestOrigin::kKnown;
+  }
+  if (!holder_.name.empty()) {
+    guest = {attachment_id_, {volume_.version}};
+    return {};
+  }
+  if (!holder_.vm) return volume_.writer == this && volume_.holders.empty() ? Status() : conflict;
   if (!volume_.holders.contains(holder_.vm->process_id)) {
     if (holder_.origin == GuestOrigin::kIncoming) return {};
-    if (holder_.origin != GuestOrigin::kKnown ||
-        (!guest.versions.empty() && guest.versions.back() != volume_.version)) {
-      return MakeError(ErrorCode::kPermissionDenied, "the guest is outdated");
-    }
+    if (holder_.origin != GuestOrigin::kKnown || is_outdated) return refusal;
     for (const auto& [process_id, attachment_id] : volume_.holders) {
       if (attachment_id != guest.attachment_id) return conflict;
     }

@@ -23,6 +23,7 @@ struct MemoryVolume {
   uint64_t lag_entry_count = 0;
   MemoryWriter* writer = nullptr;        // Plain writers are refused while another exists.
   std::map<uint32_t, uint64_t> holders;  // The attachment ids of VMs, by process id.
+  uint64_t named_attachment_id = 1;      // Of every name, for the sessions that start now.
   VolumeVersion version{1, 1};           // Only the test changes it.
   RefusalReason refusal_reason = RefusalReason::kNone;  // Of every writer that stops.
   int saved_guest_count = 0;                            // Calls of SaveGuest.
@@ -46,7 +47,8 @@ class MemoryWriter final : public Writer {
   void UpdateLayout(const VolumeLayout& layout) override;
   void EndAttachment(Callback<> done) override;
   RefusalReason GetRefusalReason() const override { return volume_.refusal_reason; }
-  void LoadGuest(GuestState guest, Callback<> on_joined) override;
+  uint64_t GetAttachmentId() const override { return attachment_id_; }
+  void LoadGuest(GuestState guest, GuestOrigin origin, Callback<> on_joined) override;
   GuestState SaveGuest() override;
   std::string DescribeState() const override { return "no quorum"; }
   uint64_t CountLaggingEntries() const override { return volume_.lag_entry_count; }
@@ -71,6 +73,7 @@ class MemoryWriter final : public Writer {
   WriterOptions options_;
   std::deque<Callback<>> pending_;
   HolderRequest holder_ = options_.holder.value_or(HolderRequest());
+  const uint64_t attachment_id_ = volume_.named_attachment_id;
   Callback<> on_joined_;
   Callback<> on_attachment_ended_;
   Timer timer_;

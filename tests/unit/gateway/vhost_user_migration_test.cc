@@ -12,21 +12,15 @@ struct RecordedFlags {
   bool are_queues_running = false;
   bool is_dirty_log_enabled = false;
   bool may_migrate = true;
-  Status save_status;
 };
 
 class FakeDeviceRecord final : public DeviceRecord {
  public:
   explicit FakeDeviceRecord(RecordedFlags& flags) : flags_(flags) {}
 
-  Status SetQueuesRunning(bool are_running) override {
-    flags_.are_queues_running = are_running;
-    return flags_.save_status;
-  }
-  Status SetDirtyLogEnabled(bool is_enabled) override {
-    flags_.is_dirty_log_enabled = is_enabled;
-    return flags_.save_status;
-  }
+  void SetQueuesRunning(bool are_running) override { flags_.are_queues_running = are_running; }
+  void SetDirtyLogEnabled(bool is_enabled) override { flags_.is_dirty_log_enabled = is_enabled; }
+  Status CheckLoadedGuest() override { return {}; }
   bool MayMigrate() const override { return flags_.may_migrate; }
 
  private:
@@ -83,11 +77,6 @@ TEST_F(VhostUserMigrationTest, DirtyLogFollowsTheFeatures) {
     ASSERT_TRUE(front_end->Call(RequestType::kSetFeatures, GetBytes(features)));
     EXPECT_EQ(flags.is_dirty_log_enabled, is_enabled);
   }
-}
-
-TEST_F(VhostUserMigrationTest, FlagThatCannotBeSavedFailsItsMessage) {
-  flags.save_status = MakeError(ErrorCode::kNoSpace, "the file system is full");
-  EXPECT_FALSE(front_end->Call(RequestType::kSetFeatures, GetBytes(kFeatureLogAll)));
 }
 
 TEST_F(VhostUserMigrationTest, DeviceWhoseMigrationIsUncheckedOffersNoDirtyLog) {

@@ -17,6 +17,9 @@ class VmMigrationTest : public VmRegistryFixture {
     EXPECT_TRUE(Open(1));
   }
 
+  static std::optional<ErrorCode> GetErrorCode(const Status& status) {
+    return status ? std::nullopt : std::optional(status.error().code);
+  }
   static ExportClient MakeDevice(uint32_t process_id) { return {kDiskName, process_id, true}; }
   void AddDevice(uint32_t process_id) {
     const ExportInfo info = simulation.RunTask(registry->GetInfo(MakeDevice(process_id))).value();
@@ -81,13 +84,89 @@ TEST_F(VmMigrationTest, IncomingProcessWithoutTheRelayIsRefused) {
   EXPECT_THAT(GetRefusal(3), HasSubstr("enable-vmstate"));
 }
 
-TEST_F(VmMigrationTest, LoadSucceedsWithoutAQuorum) {
+TEST_F(VmMigrationTest, LoadSucceedsOnlyOnceTheGuestIsAHolder) {
   const auto destination = Open(3);
   const std::string token = Save(1).value();
   disk.has_quorum = false;
-  EXPECT_TRUE(Load(3, token));
+  EXPECT_EQ(GetErrorCode(Load(3, token)), ErrorCode::kUnavailable);
   disk.has_quorum = true;
   EXPECT_THAT(ListHolders(), ElementsAre(1, 3));
+  EXPECT_TRUE(simulation.RunTask(registry->LoadToken(3)));
+}
+
+TEST_F(VmMigrationTest, RepeatedLoadJoinsAfterARestart) {
+  ASSERT_TRUE(Open(3));
+  const std::string token = Save(1).value();
+  disk.has_quorum = false;
+  ASSERT_FALSE(Load(3, token));
+  RestartRegistry();
+  ReplaceVersion();
+  disk.has_quorum = true;
+  EXPECT_EQ(GetErrorCode(simulation.RunTask(registry->LoadToken(3))), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(VmMigrationTest, HolderLoadsOnlyATokenWithThePresentVersion) {
+  const std::string token = Save(1).value();
+  EXPECT_TRUE(Load(1, token));
+  simulation.RunFor(1s);
+  ++disk.version.low;  // The holder has written, and its file still has the earlier version.
+  EXPECT_EQ(GetErrorCode(Load(1, token)), ErrorCode::kPermissionDenied);
+  RestartRegistry();
+  EXPECT_THAT(GetRefusal(1), HasSubstr("outdated"));
+  --disk.version.low;
+  EXPECT_TRUE(Load(1, token));
+  EXPECT_TRUE(Open(1));
+}
+
+TEST_F(VmMigrationTest, TokenHasTheVersionThatACommandGaveAnIdleHolder) {
+  RestartRegistry();
+  ++disk.version.low;
+  const auto destination = Open(3);
+  EXPECT_TRUE(Load(3, Save(1).value()));
+}
+
+TEST_F(VmMigrationTest, ProcessThatGotTheObjectAfterItsArrivalJoinsAtAHotPlug) {
+  processes.Exit(1);
+  simulation.RunFor(1s);
+  processes.ids_without_object = {3};
+  EXPECT_TRUE(Open(3));
+  EXPECT_THAT(ListHolders(), ElementsAre(3));
+}
+
+TEST_F(VmMigrationTest, UnwritableStateDirectoryLosesNoState) {
+  const auto destination = Open(3);
+  const std::filesystem::path moved_directory = root / "moved";
+  std::filesystem::rename(directory, moved_directory);
+  std::ofstream{directory};
+  auto crashed_device = ConnectDevice();
+  crashed_device->SetDirtyLogEnabled(true);
+  EXPECT_TRUE(Load(3, Save(1).value()));
+  EXPECT_THAT(ListHolders(), ElementsAre(1, 3));
+  EXPECT_TRUE(registry->CollectReport().has_failed_save);
+
+  std::filesystem::remove(directory);
+  std::filesystem::rename(moved_directory, directory);
+  RestartRegistry();
+  EXPECT_THAT(Save(1).error().message, HasSubstr("repeat the migration"));
+  EXPECT_FALSE(registry->CollectReport().has_failed_save);
+  EXPECT_FALSE(std::filesystem::exists(relay::GetFallbackStatePath(relay_directory, 1)));
+}
+
+TEST_F(VmMigrationTest, StateThatCannotBeSavedAnywhereFailsTheMigration) {
+  const auto destination = Open(3);
+  const std::string token = Save(1).value();
+  std::filesystem::remove_all(directory);
+  std::ofstream{directory};
+  for (const uint32_t process_id : {1, 3}) {
+    std::filesystem::create_directory(
+        relay::GetFallbackStatePath(relay_directory, process_id).concat(".spare"));
+  }
+  const auto device = ConnectDevice();
+  device->SetDirtyLogEnabled(true);
+  EXPECT_THAT(Save(1).error().message, HasSubstr("cannot save the state"));
+  EXPECT_EQ(GetErrorCode(Load(3, token)), ErrorCode::kUnavailable);
+  simulation.RunFor(1s);
+  EXPECT_TRUE(Open(1));
 }
 
 TEST_F(VmMigrationTest, TokenThatArrivedDuringAnOutageIsCheckedAtTheFirstOpen) {
@@ -129,37 +208,37 @@ TEST_F(VmMigrationTest, DiskThatIsAddedAfterLoadIsNew) {
 }
 
 TEST_F(VmMigrationTest, RunningQueuesRefuseTheTokenAcrossARestart) {
-  ASSERT_TRUE(ConnectDevice()->SetQueuesRunning(true));
+  ConnectDevice()->SetQueuesRunning(true);
   RestartRegistry();
   EXPECT_THAT(Save(1).error().message, HasSubstr("has not stopped the queues"));
   EXPECT_FALSE(Save(1));
-  ASSERT_TRUE(ConnectDevice()->SetQueuesRunning(false));
+  ConnectDevice()->SetQueuesRunning(false);
   EXPECT_TRUE(Save(1));
 }
 
 TEST_F(VmMigrationTest, CrashUnderTheDirtyLogRefusesOneMigration) {
   auto crashed_device = ConnectDevice();
-  ASSERT_TRUE(crashed_device->SetDirtyLogEnabled(true));
+  crashed_device->SetDirtyLogEnabled(true);
   EXPECT_TRUE(Save(1));
   RestartRegistry();
   const auto device = ConnectDevice();
-  ASSERT_TRUE(device->SetDirtyLogEnabled(true));
+  device->SetDirtyLogEnabled(true);
   EXPECT_THAT(Save(1).error().message, HasSubstr("repeat the migration"));
   EXPECT_TRUE(Save(1));
 }
 
 TEST_F(VmMigrationTest, CancellationForgetsALostDirtyLog) {
-  ASSERT_TRUE(ConnectDevice()->SetDirtyLogEnabled(true));
+  ConnectDevice()->SetDirtyLogEnabled(true);
   EXPECT_FALSE(Save(1));
-  ASSERT_TRUE(ConnectDevice()->SetDirtyLogEnabled(true));
-  ASSERT_TRUE(ConnectDevice()->SetDirtyLogEnabled(false));
+  ConnectDevice()->SetDirtyLogEnabled(true);
+  ConnectDevice()->SetDirtyLogEnabled(false);
   EXPECT_TRUE(Save(1));
 }
 
 TEST_F(VmMigrationTest, TokenCopyExistsOnlyWithoutAVhostUserDevice) {
   const std::filesystem::path path = relay::GetSavedTokenPath(relay_directory, 1);
   EXPECT_EQ(ReadStateFile(path).value(), Save(1).value());
-  ASSERT_TRUE(ConnectDevice()->SetQueuesRunning(true));
+  ConnectDevice()->SetQueuesRunning(true);
   EXPECT_FALSE(std::filesystem::exists(path));
 }
 

@@ -77,7 +77,9 @@ class VmRegistryFixture : public GatewayFixture {
     return simulation.RunTask(registry->SaveToken(process_id));
   }
   void StoreToken(uint32_t process_id, const std::string& token) {
-    std::ofstream(relay::GetTokenPath(relay_directory, process_id)) << token;
+    const std::filesystem::path path = relay::GetTokenPath(relay_directory, process_id);
+    std::ofstream(path) << token;
+    std::filesystem::last_write_time(path, token_time += 1s);  // Real time has hardly advanced.
   }
   Status Load(uint32_t process_id, const std::string& token) {
     StoreToken(process_id, token);
@@ -90,6 +92,7 @@ class VmRegistryFixture : public GatewayFixture {
   const std::filesystem::path relay_directory = root / "relay";
   const std::filesystem::path list_path = root / "vms.json";
   std::map<uint32_t, FileDescriptor> relay_locks;
+  std::filesystem::file_time_type token_time = std::filesystem::file_time_type::clock::now();
   FakeProcessMonitor processes;
   std::optional<VmRegistry> registry;
 };

@@ -97,6 +97,43 @@ TEST_F(OwnershipPolicyTest, GuestWithoutAVersionDoesNotJoinBesideItsOwnWriter) {
   EXPECT_EQ(Apply(MakeVm("b", 2, {kAttachmentId})), RefusalReason::kInUse);
 }
 
+TEST_F(OwnershipPolicyTest, HolderThatLoadsAGuestNeedsThePresentVersion) {
+  StartSource();
+  Commit(WithOrigin(source_, GuestOrigin::kLoaded));
+  Commit(WithNewVersion(source_, kSecondVersion));
+  EXPECT_EQ(Apply(WithOrigin(source_, GuestOrigin::kLoaded)), RefusalReason::kOutdated);
+  Commit(WithOrigin(MakeVm("a", 1, {8, {kSecondVersion}}), GuestOrigin::kLoaded));
+}
+
+TEST_F(OwnershipPolicyTest, PredecessorOutdatesASuccessorOnceThatHasLoadedAGuest) {
+  const OwnershipSession source{.id = 1, .gateway_name = "a", .holder = {{.name = "source"}}};
+  const OwnershipSession destination{
+      .id = 2,
+      .gateway_name = "b",
+      .holder = {{.name = "destination", .guest = {.versions = {kFirstVersion}}}}};
+  Commit(MakeCommand(CreateAttachmentCommand{"source", "a"}, 901));
+  Commit(MakeCommand(CreateAttachmentCommand{"destination", "b", false, "source"}, 902));
+  EXPECT_EQ(Apply(WithOrigin(destination, GuestOrigin::kLoaded)), RefusalReason::kOutdated);
+  Commit(WithNewVersion(source, kFirstVersion));
+  Commit(WithOrigin(destination, GuestOrigin::kLoaded));
+  EXPECT_THAT(ListGateways(), ElementsAre("a", "b"));
+  Commit(WithNewVersion(source, kSecondVersion));
+  EXPECT_THAT(ListGateways(), ElementsAre("a"));
+}
+
+TEST_F(OwnershipPolicyTest, FencingTheReadersOfOneGatewayOutdatesNoOtherGuest) {
+  StartSource();
+  Leave(source_);
+  const OwnershipSession fenced_reader = MakeVm("a", 2, {8, {kFirstVersion}}, true);
+  Commit(fenced_reader);
+  Commit(MakeVm("b", 3, {9, {kFirstVersion}}, true));
+  Commit(MakeCommand(ForcedDetachCommand{"a"}));
+  EXPECT_THAT(ListGateways(), ElementsAre("b"));
+  EXPECT_EQ(Apply(fenced_reader), RefusalReason::kOutdated);
+  Commit(MakeVm("c", 4, {10, {kFirstVersion}}, true));
+  EXPECT_EQ(Apply(fenced_reader), RefusalReason::kOutdated);
+}
+
 TEST_F(OwnershipPolicyTest, OnlyReadersShareAVolume) {
   Commit(MakeVm("a", 1, {1}, /*is_read_only=*/true));
   Commit(MakeVm("b", 2, {2}, /*is_read_only=*/true));
