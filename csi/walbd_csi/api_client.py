@@ -14,6 +14,7 @@ from .common import CsiError, Json, convert_error
 
 CONNECT_TIMEOUT_SECONDS = 3
 RESPONSE_TIMEOUT_SECONDS = 60
+TRANSIENT_STATUSES = (http.HTTPStatus.SERVICE_UNAVAILABLE, http.HTTPStatus.GATEWAY_TIMEOUT)
 
 
 class ApiClient:
@@ -35,7 +36,7 @@ class ApiClient:
             except (OSError, http.client.HTTPException) as error:
                 failures.append(f"{address}: {error}")
                 continue
-            if status == http.HTTPStatus.SERVICE_UNAVAILABLE:  # It may be cut off alone.
+            if status in TRANSIENT_STATUSES:  # The controller may be cut off alone.
                 failures.append(f"{address}: {convert_error(result)}")
                 continue
             self._addresses = addresses[index:] + addresses[:index]

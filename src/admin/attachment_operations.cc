@@ -7,6 +7,7 @@
 #include "admin/audit_batch.h"
 #include "admin/visible_status.h"
 #include "controller/assessment.h"
+#include "controller/command_scope.h"
 #include "controller/grant_settlement.h"
 #include "controller/settings_update.h"
 #include "metadata/keys.h"
@@ -17,6 +18,40 @@ namespace {
 bool IsUsedByOrGrantedTo(const VolumeStatus& volume, const std::string& gateway_name) {
   return IsUsedByGateway(volume, gateway_name) ||
          std::ranges::binary_search(volume.record.layout.settings.granted_gateways, gateway_name);
+}
+
+// Anticipates the limit that GrantVolume would meet.
+Status CheckHasRoomForGrant(const VolumeStatus& volume, const std::string& gateway_name) {
+  VolumeSettings settings = volume.record.layout.settings;
+  SettleGrants(volume, settings);
+  const size_t grant_count = settings.granted_gateways.size();
+  AddGrant(settings, gateway_name);
+  return CheckGrantCount(volume.record.layout.name, settings, grant_count);
+}
+
+// Removes the attachment of a request whose grant was refused. It stays if `volume`, from before
+// the request, had it, or if its gateway has a grant by now: another request may have returned it.
+// Returns the request's error, which is final only if the request has left no attachment.
+Task<Error> UndoAttachment(ClusterAccess cluster, const VolumeStatus& volume,
+                           CreateAttachmentCommand attachment, Error refusal) {
+  const VolumeLayout& layout = volume.record.layout;
+  if (std::ranges::count(volume.ownership.ListHolders(), attachment.name, &Holder::name) > 0)
+    co_return refusal;
+  const Result<VolumeRecord> record = co_await ReadVolumeRecord(cluster, layout.name);
+  if (!record && record.error().code == ErrorCode::kNotFound) co_return record.error();
+  const bool may_be_returned =
+      record ? record->state == VolumeState::kActive &&
+                   std::ranges::binary_search(record->layout.settings.granted_gateways,
+                                              attachment.gateway_name)
+             : IsTransient(record.error());
+  if (!may_be_returned) {
+    const OwnershipCommand command = DeleteAttachmentCommand{attachment.name};
+    const Status removed = co_await RunOwnershipCommand(cluster, layout, command);
+    if (removed) co_return refusal;
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "{}; attachment {} may exist", refusal.message,
+                      attachment.name)
+      .error();
 }
 
 }  // namespace
@@ -190,6 +225,8 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   if (layout.settings.is_importing) {
     co_return MakeError(ErrorCode::kConflict, "volume {} is being imported", layout.name);
   }
+  status = CheckHasRoomForGrant(*volume, attachment.gateway_name);
+  if (!status) co_return std::unexpected(status.error());
   const std::string action = fmt::format("create attachment {} of volume {} at gateway {}",
                                          attachment.name, layout.name, attachment.gateway_name);
   const OwnershipCommand command = attachment;
@@ -197,8 +234,10 @@ Task<Result<VolumeLayout>> ExecuteOperation(ClusterAccess cluster,
   if (!status) co_return std::unexpected(status.error());
   const Result<VolumeLayout> granted =
       co_await GrantVolume(cluster, layout.name, attachment.gateway_name);
-  if (!granted) co_return std::unexpected(granted.error());
-  co_return layout;
+  if (granted) co_return layout;
+  if (IsTransient(granted.error())) co_return granted;
+  const Error error = co_await UndoAttachment(cluster, *volume, attachment, granted.error());
+  co_return std::unexpected(error);
 }
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, DeleteAttachmentOperation operation) {

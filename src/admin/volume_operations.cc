@@ -87,7 +87,7 @@ Task<Result<VolumeLayout>> CreateOrAcceptVolume(ClusterAccess cluster,
                                                 const CreateVolumeOperation& operation,
                                                 VolumeSpec spec) {
   Task<Result<VolumeLayout>> creation = operation.creator != nullptr
-                                            ? operation.creator->CreateVolume(spec)
+                                            ? operation.creator->CreateVolume(cluster, spec)
                                             : CreateVolume(cluster, spec);
   Result<VolumeLayout> layout = co_await std::move(creation);
   co_await AcceptExistingVolume(cluster, operation, spec, layout);
@@ -106,6 +106,8 @@ Task<Status> DeleteUnlessDeleted(ClusterAccess cluster, std::string name, Delete
 
 Status CheckCanBecomeReadOnly(const VolumeStatus& volume, const VolumeSettings& settings) {
   const std::string& name = volume.record.layout.name;
+  if (settings.rollback)
+    return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", name);
   if (const std::optional<std::string> owner = DescribeOwner(volume)) {
     return MakeError(ErrorCode::kConflict,
                      "volume {} is attached by {}, whose writes would fail; detach it first", name,

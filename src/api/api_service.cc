@@ -6,19 +6,15 @@
 #include <thread>
 #include <utility>
 
-#include "api/handlers.h"
-#include "api/http_server.h"
+#include "api/api_server.h"
 #include "config/files.h"
 #include "io/thread.h"
 #include "io/uring_loop.h"
-#include "metadata/batching_store.h"
-#include "metadata/certificate_list.h"
 #include "metadata/etcd_client.h"
 
 namespace walbd::api {
 namespace {
 
-constexpr RoleSet kApiClientRoles = {Role::kProvisioner, Role::kAdmin};
 constexpr std::string_view kLoopbackPrefix = "127.0.0.1:";
 constexpr int kMaxListenAttempts = 8;  // Another socket may take a port that was just free.
 
@@ -33,14 +29,6 @@ Result<std::string> FindFreeLoopbackAddress() {
   return fmt::format("{}{}", kLoopbackPrefix, ntohs(address.sin_port));
 }
 
-HandlerTable ListAllHandlers() {
-  HandlerTable handlers = ListVolumeHandlers();
-  handlers.merge(ListSnapshotHandlers());
-  handlers.merge(ListAttachmentHandlers());
-  handlers.merge(ListClusterHandlers());
-  return handlers;
-}
-
 class ThreadedApiService final : public ApiService {
  public:
   ThreadedApiService(std::unique_ptr<UringLoop> loop, std::unique_ptr<KeyValueStore> etcd,
@@ -48,12 +36,8 @@ class ThreadedApiService final : public ApiService {
       : layout_key_(layout_key),
         loop_(std::move(loop)),
         etcd_(std::move(etcd)),
-        metadata_(*etcd_),
         stores_(*loop_, cluster_id),
-        creator_({metadata_, stores_, layout_key_}),
-        status_cache_({*etcd_, stores_, layout_key_}),
-        server_(*loop_, kApiClientRoles,
-                std::bind_front(&ThreadedApiService::HandleRequest, this)) {}
+        server_({*etcd_, stores_, layout_key_}) {}
 
   ~ThreadedApiService() override {
     loop_->Stop();
@@ -87,34 +71,13 @@ class ThreadedApiService final : public ApiService {
   std::string GetAddress() const override { return address_; }
 
  private:
-  Task<HttpResponse> HandleRequest(PeerIdentity client, HttpRequest request) {
-    std::expected<ValidRequest, HttpError> valid_request = ValidateRequest(request);
-    if (!valid_request) co_return MakeErrorResponse(valid_request.error());
-    // The process's copy of the revocations lags, and is empty just after its start.
-    const Status admitted = co_await CheckIsNotRevoked(metadata_, client);
-    if (!admitted) co_return MakeErrorResponse(admitted.error());
-    const Call call{std::move(*valid_request),
-                    {metadata_, stores_, layout_key_, &client},
-                    creator_,
-                    status_cache_};
-    const Result<Json> result = co_await handlers_.at(call.request.operation_id)(call);
-    if (!result) co_return MakeErrorResponse(result.error());
-    if (result->is_null()) co_return HttpResponse{204};
-    co_return HttpResponse{200,
-                           result->dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
-  }
-
-  const HandlerTable handlers_ = ListAllHandlers();
   const LayoutKey layout_key_;
   std::string address_;
   std::unique_ptr<UringLoop> loop_;
   // While `thread_` runs, only it uses the members below.
   std::unique_ptr<KeyValueStore> etcd_;
-  BatchingStore metadata_;
   StoreClient stores_;
-  VolumeCreator creator_;
-  StatusCache status_cache_;
-  HttpServer server_;
+  ApiServer server_;
   std::thread thread_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "api/handlers.h"
 #include "controller/assessment.h"
+#include "controller/command_scope.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "hypervisor/attach_arguments.h"
 
@@ -111,8 +112,8 @@ Task<Result<Json>> PutAttachment(const Call& call) {
 // Only a missing volume counts as success. Any other kNotFound must not pass for a fenced client.
 Task<Result<Json>> FinishFencing(const Call& call, Status status) {
   if (!status && status.error().code == ErrorCode::kNotFound) {
-    Catalog catalog(call.cluster.metadata);
-    const Result<VolumeRecord> record = co_await catalog.GetVolume(call.GetName("volume"));
+    const Result<VolumeRecord> record =
+        co_await ReadVolumeRecord(call.cluster, call.GetName("volume"));
     if (!record) status = std::unexpected(record.error());
     if (record) co_return std::unexpected(status.error());
   }

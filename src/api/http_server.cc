@@ -19,6 +19,8 @@ constexpr Duration kHttpRequestTimeout = 5s;
 constexpr Duration kHttpIdleTimeout = 120s;
 // Closing a connection with unread bytes resets it, and the client would miss the response.
 constexpr Duration kHttpLingerTimeout = 1s;
+constexpr Duration kProbePollInterval = 1ms;
+constexpr Duration kProbeTimeout = 10s;
 
 std::string FormatErrorBody(ErrorCode code, const std::string& message) {
   const nlohmann::json json = {
@@ -118,10 +120,27 @@ class HttpServer::Connection final : public StreamHandler {
     std::memcpy(stream_->AllocateSendBytes(text.size()), text.data(), text.size());
   }
 
+  Task<Status> ConfirmClientIsWaiting() {
+    EventLoop& loop = server_.loop_;
+    const TimePoint deadline = loop.GetTime() + kProbeTimeout;
+    bool is_probing = server_.has_remote_clients_ && stream_->StartProbe();
+    while (is_probing && state_ != State::kClosed && loop.GetTime() < deadline) {
+      is_probing = !stream_->PollProbe();
+      if (is_probing) co_await Sleep(loop, kProbePollInterval);
+    }
+    if (!is_probing && state_ != State::kClosed && !stream_->HasPeerClosed()) co_return Status();
+    loop.CountEvent("api.abandoned_request_stopped");
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the client has closed its connection or is unreachable, so the request "
+                        "makes no further change");
+  }
+
   Task<> HandleRequest(HttpRequest request) {
     const bool keeps_connection = request.keeps_connection;
     const bool omits_body = request.method == "HEAD";
-    Task<HttpResponse> handling = server_.handler_(stream_->GetPeerIdentity(), std::move(request));
+    HttpClient client{stream_->GetPeerIdentity(),
+                      std::bind_front(&Connection::ConfirmClientIsWaiting, this)};
+    Task<HttpResponse> handling = server_.handler_(std::move(client), std::move(request));
     const HttpResponse response = co_await std::move(handling);
     if (state_ == State::kClosed) co_return close_timer_.Start(Duration::zero());
     SendText(FormatResponse(response, keeps_connection, omits_body));
@@ -147,6 +166,7 @@ Status HttpServer::Listen(const std::string& address) {
       loop_.Listen(address, std::bind_front(&HttpServer::Accept, this));
   if (!listener) return std::unexpected(listener.error());
   listener_ = std::move(*listener);
+  has_remote_clients_ = !address.starts_with("127.");
   return {};
 }
 

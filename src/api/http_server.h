@@ -1,7 +1,7 @@
 #pragma once
 
 // HTTP/1.1 with JSON bodies, over the process's mutual TLS, on one event loop. A connection has one
-// request in progress, which finishes even if the client disconnects. So the limit on connections
+// request in progress, whose handler runs on if the client disconnects. So the limit on connections
 // also bounds the requests and their memory.
 
 #include <cstdint>
@@ -28,9 +28,16 @@ struct HttpResponse {
 HttpResponse MakeErrorResponse(const Error& error);
 HttpResponse MakeErrorResponse(const HttpError& error);
 
+struct HttpClient {
+  PeerIdentity identity;
+  // Fails with kUnavailable if the client had closed its connection before the call, even if the
+  // network has not delivered that close. It is valid until the handler returns.
+  std::function<Task<Status>()> confirm_is_waiting;
+};
+
 class HttpServer {
  public:
-  using Handler = std::function<Task<HttpResponse>(PeerIdentity client, HttpRequest request)>;
+  using Handler = std::function<Task<HttpResponse>(HttpClient client, HttpRequest request)>;
 
   // The handshake fails unless the client's certificate has one of `accepted_roles`.
   HttpServer(EventLoop& loop, RoleSet accepted_roles, Handler handler);
@@ -46,6 +53,7 @@ class HttpServer {
   EventLoop& loop_;
   const RoleSet accepted_roles_;
   const Handler handler_;
+  bool has_remote_clients_ = true;
   uint64_t next_connection_id_ = 0;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   std::unique_ptr<Listener> listener_;

@@ -2,6 +2,7 @@
 
 #include "api/handlers.h"
 #include "config/config.h"
+#include "controller/command_scope.h"
 #include "metadata/catalog_epoch.h"
 
 namespace walbd::api {
@@ -105,8 +106,7 @@ Task<Result<Json>> ListVolumes(const Call& call) {
 }
 
 Task<Result<VolumeRecord>> ReadRecord(const Call& call) {
-  Catalog catalog(call.cluster.metadata);
-  co_return co_await catalog.GetVolume(call.GetName("volume"));
+  return ReadVolumeRecord(call.cluster, call.GetName("volume"));
 }
 
 Task<Result<Json>> GetVolume(const Call& call) {
@@ -149,18 +149,26 @@ Task<Result<Json>> PatchVolume(const Call& call) {
 }
 
 Task<Result<Json>> RemoveVolume(const Call& call) {
-  const Result<std::optional<uint64_t>> volume_id = ReadVolumeId(call.request.parameters);
-  if (!volume_id) co_return std::unexpected(volume_id.error());
   const Result<VolumeRecord> record = co_await ReadRecord(call);
-  if (!record && (!*volume_id || record.error().code != ErrorCode::kNotFound)) {
+  if (!record) {
     const Status failure = std::unexpected(record.error());
     co_return co_await FinishDeletion(call.cluster, failure);
   }
-  DeleteVolumesOperation operation{.is_forced = call.GetFlag("force"), .allows_missing = true};
-  operation.layouts.push_back({.volume_id = *volume_id ? **volume_id : record->layout.volume_id,
-                               .name = call.GetName("volume")});
+  // The deletion of a volume that is not active begins without a CommitVolumeRecord.
+  if (record->state != VolumeState::kActive) {
+    const Status is_awaited = co_await ConfirmRequester(call.cluster);
+    if (!is_awaited) co_return std::unexpected(is_awaited.error());
+  }
+  const DeleteVolumesOperation operation{
+      .layouts = {record->layout}, .is_forced = call.GetFlag("force"), .allows_missing = true};
   const std::vector<Status> results = co_await ExecuteOperation(call.cluster, operation);
-  co_return co_await FinishDeletion(call.cluster, results.front());
+  Status status = results.front();
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    const VolumeLayout& layout = record->layout;
+    const Error error = co_await ExplainMissingVolume(call.cluster, layout.name, layout.volume_id);
+    status = std::unexpected(error);
+  }
+  co_return co_await FinishDeletion(call.cluster, status);
 }
 
 Task<Result<Json>> PostRename(const Call& call) {

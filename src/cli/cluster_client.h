@@ -13,6 +13,7 @@
 #include "base/task.h"
 #include "config/config.h"
 #include "controller/admin.h"
+#include "controller/command_scope.h"
 #include "gateway/export_name.h"
 #include "io/uring_loop.h"
 #include "metadata/gateway_certificates.h"
@@ -35,11 +36,20 @@ class ClusterClient {
   UringLoop& GetLoop() const { return *loop_; }
   // Of the configuration file.
   std::filesystem::path GetDirectory() const { return config_.path.parent_path(); }
-  ClusterAccess GetAccess() { return {*metadata_, stores_, layout_key_}; }
+  ClusterAccess GetAccess() {
+    return {*metadata_, stores_, layout_key_, nullptr, scope_ ? &*scope_ : nullptr};
+  }
+  // For a command of several operations: `layout.name` stands for this volume in all later ones.
+  void BindVolume(const VolumeLayout& layout) {
+    scope_ = CommandScope{.volume_ids = {{layout.name, layout.volume_id}}};
+  }
 
   // Makes a change of admin/operations.h.
   auto Execute(const auto& operation) {
-    return loop_->RunTask(ExecuteOperation(GetAccess(), operation));
+    CommandScope scope = scope_.value_or(CommandScope());
+    ClusterAccess cluster = GetAccess();
+    cluster.scope = &scope;
+    return loop_->RunTask(ExecuteOperation(cluster, operation));
   }
   // The same for a step that only the command line takes, such as "complete the import of ...".
   template <typename T>
@@ -84,6 +94,7 @@ class ClusterClient {
   std::unique_ptr<UringLoop> loop_;
   std::unique_ptr<KeyValueStore> metadata_;
   StoreClient stores_;
+  std::optional<CommandScope> scope_;
   std::optional<GatewayCertificates> gateway_certificates_;  // Read by the first FindGateway.
   bool has_reported_gateway_ = false;
 };

@@ -21,6 +21,8 @@
 
 namespace walbd {
 
+struct CommandScope;
+
 // The clients are on one event loop. All three outlive the operations.
 struct ClusterAccess {
   KeyValueStore& metadata;
@@ -28,10 +30,14 @@ struct ClusterAccess {
   const LayoutKey& layout_key;
   // Who asks this process for the operation, for the audit log. Null if the process itself does.
   const PeerIdentity* requester = nullptr;
+  // See controller/command_scope.h. Null for the background work of a server.
+  CommandScope* scope = nullptr;
+  bool checks_requester = true;
 };
 
 // Catalog::UpdateVolume with a signed layout. Every volume record is written this way, and only the
-// returned layout may be sent to replicas. Fails with kInvalidArgument if they would refuse it.
+// returned layout may be sent to replicas. Fails with kInvalidArgument if they would refuse it,
+// and with kUnavailable if the requester no longer waits.
 Task<Result<VolumeRecord>> CommitVolumeRecord(ClusterAccess cluster, VolumeRecord record);
 // The first half of CommitVolumeRecord, for the other functions of Catalog that write a record.
 Status SignVolumeRecord(ClusterAccess cluster, VolumeRecord& record);

@@ -5,11 +5,12 @@
 #include <utility>
 
 #include "controller/assessment.h"
+#include "controller/command_scope.h"
 #include "controller/grant_settlement.h"
 #include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
-#include "writer/writer.h"
+#include "writer/direct_writer.h"
 
 namespace walbd {
 namespace {
@@ -23,13 +24,13 @@ constexpr Duration kReleasePollInterval = 50ms;
 constexpr int kMaxSettlementAttempts = 5;
 
 // Runs a session until its first epoch has committed.
-Task<Status> CommitEpoch(ClusterAccess cluster, WriterOptions options) {
+Task<Status> CommitEpoch(ClusterAccess cluster, DirectWriterOptions options) {
   Future<Status> result;
   options.on_attached = [done = result.MakeCallback()] { done(); };
   options.on_stopped = [done = result.MakeCallback()](Error error) {
     done(std::unexpected(std::move(error)));
   };
-  const std::unique_ptr<Writer> writer = Writer::Create(cluster.stores, std::move(options));
+  const std::unique_ptr<Writer> writer = DirectWriter::Create(cluster.stores, std::move(options));
   Timer timeout_timer(cluster.stores.GetLoop(), [&, done = result.MakeCallback()] {
     done(MakeError(ErrorCode::kTimeout,
                    "the replicas of volume {} did not record the change within {} s: {}",
@@ -37,6 +38,37 @@ Task<Status> CommitEpoch(ClusterAccess cluster, WriterOptions options) {
   });
   timeout_timer.Start(kAttachTimeout);
   co_return co_await result;
+}
+
+// Fails unless the command may take effect under the session's current layout.
+using LayoutCheck = std::function<Status(const VolumeLayout&)>;
+
+// With a requester, the command commits only on an ownership record from before the requester's
+// last confirmation. So the first session only reads the record.
+Task<Status> CommitCommand(ClusterAccess cluster, VolumeLayout layout, OwnershipCommand command,
+                           LayoutCheck check_layout) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  std::optional<uint64_t> confirmed_epoch;
+  if (!HasRequesterCheck(cluster)) confirmed_epoch = UINT64_MAX;
+  for (const TimePoint deadline = loop.GetTime() + kAttachTimeout;;) {
+    std::optional<uint64_t> unconfirmed_epoch;
+    // No gateway can have this name.
+    DirectWriterOptions options{
+        {.layout = layout, .owner_name = "a walbd command", .command = command}};
+    options.check_precondition = [&](const VolumeLayout& current, const OwnershipRecord& record) {
+      unconfirmed_epoch.reset();
+      const Status allowed = check_layout ? check_layout(current) : Status();
+      if (!allowed || confirmed_epoch >= record.epoch) return allowed;
+      unconfirmed_epoch = record.epoch;
+      return Status(MakeError(ErrorCode::kUnavailable,
+                              "the ownership record of volume {} keeps changing", current.name));
+    };
+    const Status committed = co_await CommitEpoch(cluster, std::move(options));
+    if (committed || !unconfirmed_epoch || loop.GetTime() >= deadline) co_return committed;
+    const Status is_awaited = co_await ConfirmRequester(cluster);
+    if (!is_awaited) co_return is_awaited;
+    confirmed_epoch = unconfirmed_epoch;
+  }
 }
 
 // A member with an earlier record may have missed a later client.
@@ -222,7 +254,7 @@ Task<Result<VolumeLayout>> DetachWithoutForce(ClusterAccess cluster, std::string
     return Status();
   };
   Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, edit);
-  if (layout) layout = co_await CommitSettlement(cluster, *layout);
+  if (layout) layout = co_await CommitSettlement(SkipRequesterCheck(cluster), *layout);
   if (!layout) co_return layout;
   volume = co_await WaitUntilDetachable(cluster, name, removal);
   if (!volume) co_return std::unexpected(volume.error());
@@ -284,7 +316,17 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
   Result<VolumeLayout> layout =
       co_await OpenHandover(cluster, name, destination_name, HandoverKind::kTakeover);
   if (!layout) co_return layout;
-  const Status fenced = co_await RunOwnershipCommand(cluster, *layout, TakeoverCommand());
+  // Without its handover, the command would fence the destination's client too.
+  const LayoutCheck check_handover = [&](const VolumeLayout& current) -> Status {
+    const auto get_generation = [](const VolumeLayout& of) {
+      return of.settings.handover.value_or(Handover()).generation;
+    };
+    if (get_generation(current) == get_generation(*layout)) return {};
+    return MakeError(ErrorCode::kConflict, "the handover of volume {} to {} has ended meanwhile",
+                     name, destination_name);
+  };
+  const OwnershipCommand command = TakeoverCommand();
+  const Status fenced = co_await CommitCommand(cluster, *layout, command, check_handover);
   if (!fenced) co_return std::unexpected(fenced.error());
   co_return layout;
 }
@@ -293,7 +335,7 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
   EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint deadline = loop.GetTime() + kAttachTimeout;
   for (; loop.GetTime() < deadline; co_await Sleep(loop, kReleasePollInterval)) {
-    WriterOptions options{.layout = layout, .mode = AttachMode::kMaintenance};
+    DirectWriterOptions options{{.layout = layout, .mode = AttachMode::kMaintenance}};
     const Status committed = co_await CommitEpoch(cluster, std::move(options));
     if (committed || committed.error().code != ErrorCode::kConflict) co_return committed;
     // Another session holds the replicas, but may stop before it has started its epoch.
@@ -309,10 +351,7 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
 
 Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
                                  OwnershipCommand command) {
-  // No gateway can have this name.
-  return CommitEpoch(cluster, {.layout = std::move(layout),
-                               .owner_name = "a walbd command",
-                               .command = std::move(command)});
+  return CommitCommand(cluster, std::move(layout), std::move(command), nullptr);
 }
 
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,

@@ -36,7 +36,7 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
 // epoch, which adopts or replaces that record, or waits until a connected client has done so.
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
 
-// Commits `command` to the volume's ownership record.
+// Commits `command` to the volume's ownership record, by the rules of controller/command_scope.h.
 Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
                                  OwnershipCommand command);
 

@@ -201,7 +201,8 @@ Task<Status> CheckSnapshotRemoval(ClusterAccess cluster, const VolumeRecord& pre
                                   VolumeRecord& record) {
   VolumeSettings& settings = record.layout.settings;
   const std::string& name = record.layout.name;
-  if (settings.rollback && !settings.snapshots.HasId(settings.rollback->snapshot_id))
+  if (settings.rollback && settings.rollback->IsConfirmed() &&
+      !settings.snapshots.HasId(settings.rollback->snapshot_id))
     co_return MakeError(ErrorCode::kConflict, "volume {} is being rolled back to that snapshot",
                         name);
   const std::vector<uint64_t> cloned_ids =

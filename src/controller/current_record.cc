@@ -1,6 +1,7 @@
 #include "controller/current_record.h"
 
 #include "base/backoff.h"
+#include "controller/command_scope.h"
 #include "controller/member_requests.h"
 
 namespace walbd {
@@ -71,8 +72,7 @@ Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> memb
   }
   if (!layout.HasQuorum([&](size_t index) -> bool { return has_member_change[index]; }))
     co_return false;
-  Catalog catalog(cluster.metadata);
-  const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
+  const Result<VolumeRecord> record = co_await ReadVolumeRecord(cluster, layout.name);
   if (!record) co_return std::unexpected(record.error());
   co_return record->layout.generation >= layout.generation&& has_change(record->layout, layout);
 }

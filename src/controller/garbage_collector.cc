@@ -14,7 +14,6 @@
 #include "controller/tombstone_copies.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
-#include "controller/volume_rollback.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 
@@ -23,8 +22,6 @@ namespace {
 
 constexpr size_t kMaxConcurrency = 16;
 constexpr Duration kTombstoneLookupInterval = 60s;
-// The attach fails while the command runs, so this need not exceed the time of a rollback.
-constexpr Duration kRollbackTakeoverDelay = 10s;
 
 bool IsTransitional(const VolumeRecord& record) {
   return record.state == VolumeState::kCreating || record.state == VolumeState::kDeleting;
@@ -61,6 +58,7 @@ bool IsDiscardedAboveRecord(const ReplicaStatus& replica, const VolumeStatus& vo
 void GarbageCollector::Collect(const Survey& survey,
                                const std::set<std::string>& names_without_space) {
   if (cache_.GetPendingDeletions().empty()) tombstone_trimmer_.Trim(cache_.GetTopology(), survey);
+  operation_finisher_.FinishInterruptedOperations();
   if (pass_.GetTaskCount() > 0) return;
   Garbage garbage;
   FindOrphans(survey, names_without_space, garbage);
@@ -119,17 +117,11 @@ void GarbageCollector::FindAbandonedRecords(Garbage& garbage) {
   const TimePoint now = cluster_.stores.GetLoop().GetTime();
   std::map<Revision, TimePoint> first_seen_times;
   for (const auto& [name, record] : cache_.GetVolumes()) {
-    if (!IsTransitional(record) && !record.layout.settings.rollback) continue;
+    if (!IsTransitional(record)) continue;
     const TimePoint first_seen = first_seen_times_.try_emplace(record.revision, now).first->second;
     first_seen_times[record.revision] = first_seen;
-    if (IsTransitional(record)) {
-      if (now - first_seen >= abandonment_timeout_)
-        garbage.abandoned_records[record.layout.volume_id] = record;
-    } else if (now - first_seen >= kRollbackTakeoverDelay &&
-               rollbacks_.GetTaskCount() < kMaxConcurrency &&
-               rollback_volume_ids_.insert(record.layout.volume_id).second) {
-      rollbacks_.Spawn(FinishRollback(record.layout));
-    }
+    if (now - first_seen >= abandonment_timeout_)
+      garbage.abandoned_records[record.layout.volume_id] = record;
   }
   first_seen_times_ = std::move(first_seen_times);
 }
@@ -221,20 +213,6 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
       {newest->replica_id, volume.orphans[newest - volume.replicas.begin()].store},
       newest->generation};
   next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;
-}
-
-Task<> GarbageCollector::FinishRollback(VolumeLayout layout) {
-  EventLoop& loop = cluster_.stores.GetLoop();
-  const Status finished = co_await ResumeRollback(cluster_, layout);
-  if (finished) {
-    loop.CountEvent("controller.rollback_resumed");
-    spdlog::info("volume {}: finished its interrupted rollback", layout.name);
-  } else if (finished.error().code != ErrorCode::kConflict) {
-    spdlog::warn("volume {}: cannot finish its rollback: {}", layout.name,
-                 finished.error().message);
-  }
-  co_await Sleep(loop, kRollbackTakeoverDelay);
-  rollback_volume_ids_.erase(layout.volume_id);
 }
 
 Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {

@@ -10,6 +10,7 @@
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
 #include "controller/name_reservations.h"
+#include "controller/operation_finisher.h"
 #include "controller/survey.h"
 #include "controller/tombstone_trimmer.h"
 
@@ -63,7 +64,6 @@ class GarbageCollector {
   Task<> IncrementGeneration(VolumeRecord record);
   Task<> DeleteIfTombstoned(uint64_t volume_id, UnknownVolume volume);
   Task<> CleanUpRecord(VolumeRecord record);
-  Task<> FinishRollback(VolumeLayout layout);
 
   ClusterAccess cluster_;
   CatalogCache& cache_;
@@ -76,8 +76,7 @@ class GarbageCollector {
   StoredVolumes kept_volumes_;     // The running pass has found no record or tombstone of them.
   TombstoneTrimmer tombstone_trimmer_;
   TaskGroup pass_;
-  std::set<uint64_t> rollback_volume_ids_;  // Those of `rollbacks_`, which may outlast many passes.
-  TaskGroup rollbacks_;
+  OperationFinisher operation_finisher_{cluster_, cache_};
 };
 
 }  // namespace walbd

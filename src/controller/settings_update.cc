@@ -26,12 +26,8 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     Status edited = edit(inspection->status, record);
     if (edited) edited = co_await CheckSnapshotRemoval(cluster, inspection->status.record, record);
     if (!edited) co_return std::unexpected(edited.error());
-    if (record.layout.settings.granted_gateways.size() > std::max(grant_count, kMaxGrantCount)) {
-      co_return MakeError(ErrorCode::kNoSpace,
-                          "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
-                          "volume detach {0} --from GATEWAY`",
-                          name, grant_count);
-    }
+    edited = CheckGrantCount(name, record.layout.settings, grant_count);
+    if (!edited) co_return std::unexpected(edited.error());
     resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
     if (record == inspection->status.record && !writes_if_unchanged) co_return record.layout;
     record.layout.AdvanceSettings();
@@ -87,6 +83,15 @@ Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::s
                                                    SettingsEditor edit) {
   return RecordAndSendSettings(cluster, std::move(name), MakeRecordEditor(std::move(edit)),
                                /*writes_if_unchanged=*/false);
+}
+
+Status CheckGrantCount(const std::string& name, const VolumeSettings& settings,
+                       size_t previous_count) {
+  if (settings.granted_gateways.size() <= std::max(previous_count, kMaxGrantCount)) return {};
+  return MakeError(ErrorCode::kNoSpace,
+                   "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
+                   "volume detach {0} --from GATEWAY`",
+                   name, previous_count);
 }
 
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {

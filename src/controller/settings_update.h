@@ -30,6 +30,11 @@ Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::s
 using RecordEditor = std::function<Status(const VolumeStatus& volume, VolumeRecord& record)>;
 Task<Result<VolumeLayout>> UpdateRecord(ClusterAccess cluster, std::string name, RecordEditor edit);
 
+// Fails with kNoSpace if an edit of `settings`, which had `previous_count` grants, has added one
+// beyond the maximum.
+Status CheckGrantCount(const std::string& name, const VolumeSettings& settings,
+                       size_t previous_count);
+
 // Inserts `gateway_name` into the sorted `settings.granted_gateways`, and cancels an unsettled
 // detach that covers it. Returns false if it was there.
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name);

@@ -3,14 +3,35 @@
 #include <algorithm>
 
 #include "controller/assessment.h"
+#include "controller/command_scope.h"
 #include "controller/settings_update.h"
 #include "controller/snapshot_lists.h"
 
 namespace walbd {
 
+// The new revision also defeats a request or a confirmation that is still on its way to etcd.
+Task<Status> RemoveUnconfirmedSnapshots(ClusterAccess cluster, std::string volume_name,
+                                        std::vector<uint64_t> snapshot_ids) {
+  const SettingsEditor remove = [&](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    for (const uint64_t id : snapshot_ids) {
+      const SnapshotRecord* snapshot = settings.snapshots.FindById(id);
+      if (snapshot != nullptr && snapshot->IsCreating()) settings.snapshots.Remove(id);
+    }
+    return Status();
+  };
+  const Result<VolumeLayout> layout =
+      co_await UpdateSettings(SkipRequesterCheck(cluster), volume_name, remove);
+  co_return layout ? Status() : std::unexpected(layout.error());
+}
+
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
                             std::string snapshot_name) {
-  uint64_t snapshot_id = 0;
+  const Result<VolumeRecord> first_record = co_await ReadVolumeRecord(cluster, volume_name);
+  if (!first_record) co_return std::unexpected(first_record.error());
+  // A later snapshot of that name stays. The first record lacks one that a restore of etcd has
+  // lost.
+  const SnapshotRecord* listed = first_record->layout.settings.snapshots.FindByName(snapshot_name);
+  uint64_t snapshot_id = listed != nullptr && !listed->IsCreating() ? listed->id : 0;
   const RecordEditor remove = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) -> Status {
     SnapshotSettings& settings = record.layout.settings.snapshots;
     if (snapshot_id == 0) {

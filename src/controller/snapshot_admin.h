@@ -34,13 +34,18 @@ struct SnapshotSpec {
   std::function<Task<Status>()> check_content;
 };
 
+// Turns the random id of an attempt into that of its snapshot of a volume, and back. So the ids of
+// snapshots show whether they share an instant.
+uint64_t CombineWithVolumeId(uint64_t id, const VolumeLayout& layout);
+
 Status ValidateSnapshotSpec(const SnapshotSpec& spec);
 
 // Takes a snapshot (P9) of each volume at one instant, whether clients are attached or not. It
-// returns when the markers are committed. After an error the snapshots are deleted again, as far as
-// the cluster allows. It replaces a snapshot of that name whose creation has not finished. Fails
-// with kAlreadyExists for a name in use, and with kNoSpace if a member cannot reserve the bytes
-// that its volume has allocated once more.
+// returns when the markers are committed. An error never deletes a confirmed snapshot. The others
+// are removed, here or by a controller, unless another of their group is confirmed. It replaces a
+// snapshot of that name whose creation has not finished. Fails with kAlreadyExists for a name in
+// use, and with kNoSpace if a member cannot reserve the bytes that its volume has allocated once
+// more.
 Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster, SnapshotSpec spec);
 // Returns the snapshots of an earlier CreateSnapshots that has confirmed at least one of them, and
 // confirms the others. Fails with kNotFound if the volumes have no such snapshots of one instant.
@@ -48,6 +53,10 @@ Task<Result<std::vector<SnapshotRecord>>> CompleteSnapshots(ClusterAccess cluste
                                                             SnapshotSpec spec);
 Task<Result<SnapshotRecord>> CreateSnapshot(ClusterAccess cluster, std::string volume_name,
                                             std::string snapshot_name);
+
+// Removes those of `snapshot_ids` whose creation has not finished.
+Task<Status> RemoveUnconfirmedSnapshots(ClusterAccess cluster, std::string volume_name,
+                                        std::vector<uint64_t> snapshot_ids);
 
 // Returns when a quorum has the layout without the snapshot. The space returns in the background.
 Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,

@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "controller/command_scope.h"
 #include "controller/current_record.h"
 #include "controller/member_requests.h"
 #include "controller/settings_update.h"
@@ -30,14 +31,8 @@ constexpr Duration kMaxHoldDuration = 2s;
 constexpr int kHoldGrowthFactor = 3;
 constexpr int kMaxCreationAttempts = 16;
 
-// Turns the random id of an attempt into that of its snapshot of a volume, and back. So the ids of
-// snapshots show whether they share an instant.
-uint64_t CombineWithVolumeId(uint64_t id, const VolumeLayout& layout) {
-  return (id ^ layout.volume_id) | 1;
-}
-
-// The steps of one volume's creation, in order. All but Finish may be repeated from the first.
-// Those that return kRetry have lost against another change of the volume.
+// The steps of one volume's creation, in order. All but the last two may be repeated from the
+// first. Those that return kRetry have lost against another change of the volume.
 class SnapshotCreation {
  public:
   enum class Outcome : uint8_t { kDone, kRetry };
@@ -56,14 +51,15 @@ class SnapshotCreation {
   // In place of the steps above, for the snapshot of an earlier command.
   void TakeOver(const SnapshotRecord& snapshot) {
     snapshot_ = snapshot;
-    own_ids_.push_back(recorded_id_ = snapshot.id);
+    resumed_id_ = recorded_id_ = snapshot.id;
   }
-  // Confirms the snapshot, or else removes it.
-  Task<Result<Outcome>> Finish(bool is_confirmed);
+  Task<Result<Outcome>> Confirm();
+  // Removes the snapshots that this object has requested and nobody has confirmed.
+  Task<Result<Outcome>> Undo();
 
  private:
   bool IsOwn(const SnapshotRecord& snapshot) const {
-    return std::ranges::count(own_ids_, snapshot.id) > 0;
+    return snapshot.id == resumed_id_ || std::ranges::count(own_ids_, snapshot.id) > 0;
   }
   std::unexpected<Error> MakeDeletionError() const {
     return MakeError(ErrorCode::kConflict,
@@ -73,7 +69,8 @@ class SnapshotCreation {
   // Checks the members' space, and adopts the snapshots that only they know of, after a restore of
   // etcd and a forced recovery. The request would otherwise delete them.
   Task<Status> CheckMembers();
-  // Takes over the request of another command, which may be running or not.
+  // Takes over the request of another command, which may be running or not. The request of a group
+  // is replaced instead, because its confirmation would vouch for the other volumes' markers.
   bool TryResume();
   Status AddSnapshot(uint64_t attempt_id);
   void StartWriter(const VolumeLayout& layout);
@@ -88,7 +85,7 @@ class SnapshotCreation {
   SnapshotRecord snapshot_;
   std::vector<uint64_t> own_ids_;  // Those that an attempt may have recorded.
   uint64_t recorded_id_ = 0;       // The last one that is known to have been.
-  bool has_confirmed_ = false;
+  uint64_t resumed_id_ = 0;        // Another command has recorded it.
   uint64_t marker_seq_ = 0;
   Condition writer_changed_{loop_};
   std::unique_ptr<Writer> writer_;  // It appends the marker if no client does.
@@ -132,7 +129,8 @@ bool SnapshotCreation::TryResume() {
   const SnapshotSettings& settings = record_.layout.settings.snapshots;
   const SnapshotRecord* existing = settings.FindByName(spec_.name);
   if (!spec_.may_resume || spec_.volume_names.size() > 1 || existing == nullptr ||
-      existing->id != settings.requested_id || IsOwn(*existing)) {
+      existing->id != settings.requested_id || settings.hold_duration_ms != 0 ||
+      existing->source_id != spec_.source_id || IsOwn(*existing)) {
     return false;
   }
   TakeOver(*existing);
@@ -270,40 +268,58 @@ Task<CreationResult> SnapshotCreation::CheckMarkerIsLast() {
   co_return sample.barrier_seq == marker_seq_ ? Outcome::kDone : Outcome::kRetry;
 }
 
-Task<CreationResult> SnapshotCreation::Finish(bool is_confirmed) {
-  if (own_ids_.empty()) co_return Outcome::kDone;
-  bool is_deleted = false;
-  const RecordEditor end_request = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) {
+Task<CreationResult> SnapshotCreation::Confirm() {
+  const RecordEditor confirm = [&](const VolumeStatus& /*volume*/, VolumeRecord& record) -> Status {
     SnapshotSettings& settings = record.layout.settings.snapshots;
-    for (const uint64_t id : own_ids_) {
-      const SnapshotRecord* own = settings.FindById(id);
-      // Another command that has resumed the creation may have confirmed it.
-      const bool is_kept = (is_confirmed && id == snapshot_.id) ||
-                           (own != nullptr && !own->IsCreating() && !has_confirmed_);
-      is_kept ? settings.EndRequest(id) : settings.Remove(id);
-    }
     const auto recorded = std::ranges::find(settings.records, snapshot_.id, &SnapshotRecord::id);
-    is_deleted = recorded == settings.records.end();
-    // The volume may have grown before the marker.
-    if (!is_deleted && recorded->IsCreating()) {
-      recorded->size_bytes = record.layout.size_bytes;
-      has_confirmed_ = true;
+    if (recorded == settings.records.end()) return MakeDeletionError();
+    settings.EndRequest(snapshot_.id);
+    // Another command that has resumed the creation may have confirmed it.
+    if (recorded->IsCreating()) {
+      recorded->size_bytes = record.layout.size_bytes;  // It may have grown before the marker.
       if (std::optional<Rollback>& rollback = record.layout.settings.rollback;
           spec_.rollback_id != 0) {
-        if (rollback.value_or(Rollback()).id != spec_.rollback_id)
-          return Status(MakeError(ErrorCode::kConflict, "the import into volume {} was rolled back",
-                                  volume_name_));
+        if (rollback.value_or(Rollback()).id != spec_.rollback_id) {
+          return MakeError(ErrorCode::kConflict, "the import into volume {} was rolled back",
+                           volume_name_);
+        }
         // The new id keeps out a session that restores the earlier target.
         rollback = Rollback{loop_.GenerateRandom() | 1, snapshot_.id, record.layout.generation + 1};
       }
     }
-    if (!is_deleted) snapshot_ = *recorded;
-    return Status();
+    snapshot_ = *recorded;
+    return {};
   };
-  const Result<VolumeLayout> ended = co_await UpdateRecord(cluster_, volume_name_, end_request);
-  if (!ended) co_return std::unexpected(ended.error());
-  if (is_confirmed && is_deleted) co_return MakeDeletionError();
+  const Result<VolumeLayout> confirmed = co_await UpdateRecord(cluster_, volume_name_, confirm);
+  if (!confirmed) co_return std::unexpected(confirmed.error());
   co_return Outcome::kDone;
+}
+
+Task<CreationResult> SnapshotCreation::Undo() {
+  if (own_ids_.empty()) co_return Outcome::kDone;
+  const Status removed = co_await RemoveUnconfirmedSnapshots(cluster_, volume_name_, own_ids_);
+  if (!removed) co_return std::unexpected(removed.error());
+  co_return Outcome::kDone;
+}
+
+// A snapshot counts only if a replica has its marker, whatever the records of its group say.
+Task<Status> CheckHasMarker(ClusterAccess cluster, std::string volume_name, uint64_t snapshot_id) {
+  const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, volume_name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const VolumeLayout layout =
+      inspection->topology.ResolveAddresses(inspection->status.record.layout);
+  const SnapshotListPredicate has_marker = [=](const std::vector<SnapshotListResult>& replies) {
+    return std::ranges::any_of(replies, [=](const SnapshotListResult& reply) {
+      return FindSnapshotInfo(reply, snapshot_id) != nullptr;
+    });
+  };
+  const ListSnapshotsRequest request{};
+  const std::vector<SnapshotListResult> replies =
+      co_await FetchSnapshotLists(cluster.stores, layout.members, request, has_marker);
+  if (has_marker(replies)) co_return Status();
+  const bool is_known = layout.HasQuorum([&](size_t index) { return replies[index].has_value(); });
+  co_return MakeError(is_known ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                      "no replica of volume {} lists snapshot {:016x}", volume_name, snapshot_id);
 }
 
 using CreationStep = std::function<Task<CreationResult>(SnapshotCreation&)>;
@@ -349,6 +365,10 @@ Task<Status> CommitMarkers(EventLoop& loop, std::deque<SnapshotCreation>& creati
 
 }  // namespace
 
+uint64_t CombineWithVolumeId(uint64_t id, const VolumeLayout& layout) {
+  return (id ^ layout.volume_id) | 1;
+}
+
 Status ValidateSnapshotSpec(const SnapshotSpec& spec) {
   if (spec.volume_names.empty() || spec.volume_names.size() > kMaxSnapshotGroupSize) {
     return MakeError(ErrorCode::kInvalidArgument, "a snapshot needs 1 to {} volumes, not {}",
@@ -375,15 +395,14 @@ Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster,
   for (const std::string& name : spec.volume_names) creations.emplace_back(cluster, name, spec);
   status = co_await CommitMarkers(loop, creations);
   if (status && spec.check_content) status = co_await spec.check_content();
-  const CreationStep finish = [&status](SnapshotCreation& creation) {
-    return creation.Finish(/*is_confirmed=*/status.has_value());
-  };
   if (status) {
-    const CreationResult confirmed = co_await RunStep(loop, creations, finish);
+    const CreationResult confirmed = co_await RunStep(loop, creations, &SnapshotCreation::Confirm);
+    // A part of the group may be confirmed, and a repetition or a controller confirms the rest.
+    if (!confirmed && creations.size() > 1) co_return std::unexpected(confirmed.error());
     if (!confirmed) status = std::unexpected(confirmed.error());
   }
   if (!status) {
-    std::ignore = co_await RunStep(loop, creations, finish);
+    std::ignore = co_await RunStep(loop, creations, &SnapshotCreation::Undo);
     co_return std::unexpected(status.error());
   }
   std::vector<SnapshotRecord> snapshots;
@@ -395,11 +414,10 @@ Task<Result<std::vector<SnapshotRecord>>> CreateSnapshots(ClusterAccess cluster,
 // One confirmed snapshot proves that the markers of its attempt were committed at one instant.
 Task<Result<std::vector<SnapshotRecord>>> CompleteSnapshots(ClusterAccess cluster,
                                                             SnapshotSpec spec) {
-  Catalog catalog(cluster.metadata);
   std::vector<SnapshotRecord> snapshots;
   std::set<uint64_t> attempt_ids;
   for (const std::string& volume_name : spec.volume_names) {
-    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume_name);
+    const Result<VolumeRecord> record = co_await ReadVolumeRecord(cluster, volume_name);
     if (!record) co_return std::unexpected(record.error());
     const SnapshotRecord* snapshot = record->layout.settings.snapshots.FindByName(spec.name);
     if (snapshot == nullptr) break;
@@ -413,9 +431,12 @@ Task<Result<std::vector<SnapshotRecord>>> CompleteSnapshots(ClusterAccess cluste
   }
   for (size_t index = 0; index < snapshots.size(); ++index) {
     if (!snapshots[index].IsCreating()) continue;
+    const Status has_marker =
+        co_await CheckHasMarker(cluster, spec.volume_names[index], snapshots[index].id);
+    if (!has_marker) co_return std::unexpected(has_marker.error());
     SnapshotCreation creation(cluster, spec.volume_names[index], spec);
     creation.TakeOver(snapshots[index]);
-    const CreationResult confirmed = co_await creation.Finish(/*is_confirmed=*/true);
+    const CreationResult confirmed = co_await creation.Confirm();
     if (!confirmed) co_return std::unexpected(confirmed.error());
     snapshots[index] = creation.GetSnapshot();
   }

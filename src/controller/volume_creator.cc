@@ -11,7 +11,7 @@ constexpr Duration kSharedSurveyLifetime = 1s;
 
 }  // namespace
 
-Task<Result<VolumeLayout>> VolumeCreator::CreateVolume(VolumeSpec spec) {
+Task<Result<VolumeLayout>> VolumeCreator::CreateVolume(ClusterAccess cluster, VolumeSpec spec) {
   if (refresh_task_.GetTaskCount() == 0 && cluster_.stores.GetLoop().GetTime() >= expiry_time_) {
     refresh_task_.Spawn(RefreshSurvey());
   }
@@ -20,13 +20,13 @@ Task<Result<VolumeLayout>> VolumeCreator::CreateVolume(VolumeSpec spec) {
   const std::shared_ptr<SharedSurvey> survey = *survey_;
   if (!IsNearlyFull(survey->topology, survey->placer, spec)) {
     Result<VolumeLayout> layout = co_await CreatePlacedVolume(
-        cluster_, survey->topology, survey->placer, survey->confirmer, spec);
+        cluster, survey->topology, survey->placer, survey->confirmer, spec);
     if (layout || (layout.error().code != ErrorCode::kNoSpace &&
                    layout.error().code != ErrorCode::kUnavailable))
       co_return layout;
   }
   expiry_time_ = {};
-  co_return co_await walbd::CreateVolume(cluster_, spec);
+  co_return co_await walbd::CreateVolume(cluster, spec);
 }
 
 Task<> VolumeCreator::RefreshSurvey() {

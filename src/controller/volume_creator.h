@@ -17,7 +17,8 @@ class VolumeCreator {
       : cluster_(cluster), surveyed_(cluster.stores.GetLoop()) {}
 
   // Like CreateVolume of controller/admin.h. Only a fresh survey makes it fail for lack of stores.
-  Task<Result<VolumeLayout>> CreateVolume(VolumeSpec spec);
+  // `cluster` has the clients of the constructor's, and the scope of the request.
+  Task<Result<VolumeLayout>> CreateVolume(ClusterAccess cluster, VolumeSpec spec);
 
  private:
   struct SharedSurvey {

@@ -1,6 +1,7 @@
 // The functions of assessment.h that read etcd and ask the stores.
 
 #include "controller/assessment.h"
+#include "controller/command_scope.h"
 
 namespace walbd {
 namespace {
@@ -23,8 +24,7 @@ Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord
 }
 
 Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name) {
-  Catalog catalog(cluster.metadata);
-  const Result<VolumeRecord> record = co_await catalog.GetVolume(std::move(name));
+  const Result<VolumeRecord> record = co_await ReadVolumeRecord(cluster, std::move(name));
   if (!record) co_return std::unexpected(record.error());
   Result<Topology> topology = co_await ReadMemberTopology(cluster.metadata, record->layout);
   co_return co_await InspectMembers(cluster, *record, std::move(topology));

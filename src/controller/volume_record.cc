@@ -1,4 +1,5 @@
 #include "controller/admin.h"
+#include "controller/command_scope.h"
 #include "metadata/catalog.h"
 
 namespace walbd {
@@ -18,6 +19,8 @@ Task<Result<VolumeRecord>> CommitVolumeRecord(ClusterAccess cluster, VolumeRecor
   if (const Status valid = SignVolumeRecord(cluster, record); !valid) {
     co_return std::unexpected(valid.error());
   }
+  const Status is_awaited = co_await ConfirmRequester(cluster);
+  if (!is_awaited) co_return std::unexpected(is_awaited.error());
   Catalog catalog(cluster.metadata);
   co_return co_await catalog.UpdateVolume(std::move(record));
 }

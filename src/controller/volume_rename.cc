@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "controller/attachment_admin.h"
+#include "controller/command_scope.h"
 #include "controller/current_record.h"
 #include "metadata/catalog_epoch.h"
 
@@ -57,6 +58,7 @@ Task<Result<VolumeRecord>> RecordNewName(ClusterAccess cluster, std::string name
     record.layout.AdvanceMembership();
     record.layout.rename_generation = record.layout.generation;
     status = SignVolumeRecord(cluster, record);
+    if (status) status = co_await ConfirmRequester(cluster);
     if (!status) co_return std::unexpected(status.error());
     Result<VolumeRecord> renamed = co_await catalog.RenameVolume(record);
     if (renamed || renamed.error().code != ErrorCode::kConflict || attempt == kMaxRenameAttempts) {

@@ -6,6 +6,7 @@
 
 #include "controller/attachment_admin.h"
 #include "controller/clone_admin.h"
+#include "controller/command_scope.h"
 #include "controller/current_record.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
@@ -14,9 +15,9 @@
 #include "io/concurrency.h"
 #include "protocol/block_ranges.h"
 #include "protocol/validation.h"
+#include "writer/direct_writer.h"
 #include "writer/quorum_reader.h"
 #include "writer/snapshot_source.h"
-#include "writer/writer.h"
 
 namespace walbd {
 namespace {
@@ -30,21 +31,15 @@ constexpr size_t kMaxConcurrentRestores = 4;
 // The attachment that writes the snapshot's blocks.
 class RollbackSession {
  public:
-  // With `commits_version`, the attach outdates saved guests even if no block has changed.
+  // A command gives the ownership record on which it has decided, and is refused if a client has
+  // written since. Its attach outdates saved guests even if no block has changed.
   RollbackSession(ClusterAccess cluster, const VolumeLayout& layout, Rollback rollback,
-                  bool commits_version)
+                  const OwnershipRecord* decided_record)
       : cluster_(cluster),
         rollback_(rollback),
         source_(cluster.stores, rollback.snapshot_id, layout.members,
                 std::bind_front(&RollbackSession::HandleReadFailure, this)),
-        writer_(Writer::Create(cluster.stores,
-                               {.layout = layout,
-                                .owner_name = "volume rollback",
-                                .expects_writes = commits_version,
-                                .rollback_id = rollback.id,
-                                .ignores_ancestors = true,
-                                .on_attached = [this] { FinishRequest(Status()); },
-                                .on_stopped = [this](Error error) { Fail(std::move(error)); }})) {}
+        writer_(DirectWriter::Create(cluster.stores, MakeOptions(layout, decided_record))) {}
 
   // Waits for the attach, and later for the writes.
   Task<Status> WaitUntilIdle(uint64_t max_pending_count = 0) {
@@ -58,7 +53,16 @@ class RollbackSession {
     co_return status_;
   }
 
-  const Status& GetStatus() const { return status_; }
+  // A SessionCheck. Every read confirms the epoch with a quorum.
+  Task<Status> ConfirmUnder(VolumeLayout layout) {
+    if (!status_) co_return status_;
+    writer_->UpdateLayout(layout);
+    ++pending_count_;
+    progress_time_ = loop_.GetTime();
+    writer_->GetAllocation(0, kBlockSize, [this](const auto&) { FinishRequest(Status()); });
+    co_return co_await WaitUntilIdle();
+  }
+
   const VolumeLayout& GetLayout() const { return writer_->GetLayout(); }
   void UpdateLayout(const VolumeLayout& layout) { writer_->UpdateLayout(layout); }
 
@@ -83,6 +87,28 @@ class RollbackSession {
   }
 
  private:
+  DirectWriterOptions MakeOptions(const VolumeLayout& layout,
+                                  const OwnershipRecord* decided_record) {
+    DirectWriterOptions options{{.layout = layout,
+                                 .owner_name = "volume rollback",
+                                 .expects_writes = decided_record != nullptr,
+                                 .rollback_id = rollback_.id,
+                                 .ignores_ancestors = true,
+                                 .on_attached = [this] { FinishRequest(Status()); },
+                                 .on_stopped = [this](Error error) { Fail(std::move(error)); }}};
+    if (decided_record == nullptr) return options;
+    options.check_precondition = [decided = *decided_record](const VolumeLayout& current,
+                                                             const OwnershipRecord& record) {
+      if (record.epoch <= decided.epoch || record.GetVersion() == decided.GetVersion())
+        return Status();
+      return Status(MakeError(ErrorCode::kConflict,
+                              "cannot roll back volume {}: another client has used it since this "
+                              "command began",
+                              current.name));
+    };
+    return options;
+  }
+
   void Fail(Error error) {
     if (status_) status_ = std::unexpected(std::move(error));
     changed_.NotifyAll();
@@ -179,6 +205,23 @@ Status CheckCanRollBack(const VolumeStatus& volume) {
                    obstacle);
 }
 
+// Only an import requests a snapshot during a rollback, and it cannot confirm it afterwards.
+void EndRollback(VolumeSettings& settings) {
+  settings.rollback.reset();
+  const SnapshotRecord* requested = settings.snapshots.FindById(settings.snapshots.requested_id);
+  if (requested != nullptr && requested->source_id != 0) settings.snapshots.Remove(requested->id);
+}
+
+// Ends `rollback` without a write. It does nothing if the volume has another one, or none.
+Task<Status> CancelRollback(ClusterAccess cluster, std::string name, Rollback rollback) {
+  const SettingsEditor cancel = [&](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    if (settings.rollback == rollback) EndRollback(settings);
+    return Status();
+  };
+  const Result<VolumeLayout> layout = co_await UpdateSettingsIfChanged(cluster, name, cancel);
+  co_return layout ? Status() : std::unexpected(layout.error());
+}
+
 // Every write of `session` is acknowledged before the volume admits a client again.
 Task<Result<uint64_t>> CompleteRollback(ClusterAccess cluster, RollbackSession& session,
                                         Rollback rollback) {
@@ -189,12 +232,29 @@ Task<Result<uint64_t>> CompleteRollback(ClusterAccess cluster, RollbackSession& 
     if (settings.rollback && settings.rollback != rollback)
       return Status(
           MakeError(ErrorCode::kConflict, "another rollback of volume {} has begun", name));
-    settings.rollback.reset();
+    if (settings.rollback) EndRollback(settings);
     return Status();
   };
-  const Result<VolumeLayout> finished = co_await UpdateSettingsIfChanged(cluster, name, finish);
+  const Result<VolumeLayout> finished =
+      co_await UpdateSettingsIfChanged(SkipRequesterCheck(cluster), name, finish);
   if (!finished) co_return std::unexpected(finished.error());
   co_return size_bytes;
+}
+
+std::unexpected<Error> MakeUnfinishedError(const Error& cause, const std::string& name) {
+  return MakeError(cause.code,
+                   "{}; if `walbd volume info {}` shows the rollback, the volume admits no "
+                   "client until a controller or this command has finished it",
+                   cause.message, name);
+}
+
+// Returns the earliest state that a command has seen. The replicas of `first` may have answered
+// long after its record was read, or not at all. Another rollback may then have run in between.
+Result<VolumeStatus> SelectDecidedState(const VolumeStatus& first, const VolumeStatus& current) {
+  if (HasQuorum(first, CanVote) && FindMemberWithUnrecordedLayout(first) == nullptr) return first;
+  if (first.record.layout.generation == current.record.layout.generation) return current;
+  return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
+                   current.record.layout.name);
 }
 
 Task<Result<VolumeInspection>> WaitUntilReleased(ClusterAccess cluster, std::string name) {
@@ -217,51 +277,88 @@ Task<Result<VolumeInspection>> WaitUntilReleased(ClusterAccess cluster, std::str
 
 }  // namespace
 
+Task<Result<VolumeLayout>> BeginRollback(ClusterAccess cluster, RollbackStart start) {
+  const auto check_volume = [&start](const VolumeStatus& volume, VolumeSettings& settings,
+                                     bool is_expected_rollback) -> Status {
+    if (is_expected_rollback && volume.record.layout.volume_id == start.volume_id &&
+        settings.snapshots.HasId(start.snapshot_id)) {
+      return start.prepare(volume, settings);
+    }
+    return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
+                     start.volume_name);
+  };
+  Rollback reservation;
+  const SettingsEditor reserve = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    const bool is_own = !settings.rollback || settings.rollback->id == start.id;
+    Status allowed = check_volume(volume, settings, is_own);
+    if (!allowed) return allowed;
+    // An interrupted rollback that has begun to write must never be canceled.
+    if (!settings.rollback || !settings.rollback->IsConfirmed())
+      settings.rollback = Rollback{start.id, 0, volume.record.layout.generation + 1};
+    reservation = *settings.rollback;
+    return allowed;
+  };
+  std::optional<Rollback> confirmed;
+  const SettingsEditor confirm = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    if (confirmed && settings.rollback == confirmed) return Status();
+    Status allowed = check_volume(volume, settings, settings.rollback == reservation);
+    if (allowed) {
+      settings.rollback = confirmed =
+          Rollback{start.id, start.snapshot_id, volume.record.layout.generation + 1};
+    }
+    return allowed;
+  };
+  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, start.volume_name, reserve);
+  if (layout) {
+    const Status is_last_client = co_await start.confirm_session(*layout);
+    if (!is_last_client) layout = std::unexpected(is_last_client.error());
+  }
+  if (layout) layout = co_await UpdateSettings(cluster, start.volume_name, confirm);
+  if (layout || reservation.id == 0) co_return layout;
+  Status canceled;
+  if (!reservation.IsConfirmed())
+    canceled = co_await CancelRollback(SkipRequesterCheck(cluster), start.volume_name, reservation);
+  if (canceled && !confirmed) co_return layout;
+  co_return MakeUnfinishedError(layout.error(), start.volume_name);
+}
+
 Task<Result<uint64_t>> RollBackVolume(ClusterAccess cluster, std::string name,
                                       std::string snapshot_name) {
+  const Result<VolumeInspection> first = co_await InspectVolume(cluster, name);
+  if (!first) co_return std::unexpected(first.error());
   const Result<VolumeInspection> inspection = co_await WaitUntilReleased(cluster, name);
   if (!inspection) co_return std::unexpected(inspection.error());
   const VolumeLayout& layout = inspection->status.record.layout;
   const Result<SnapshotRecord> snapshot = FindSnapshot(layout, snapshot_name);
   if (!snapshot) co_return std::unexpected(snapshot.error());
+  const Result<VolumeStatus> decided = SelectDecidedState(first->status, inspection->status);
+  if (!decided) co_return std::unexpected(decided.error());
   Status status = CheckCanRollBack(inspection->status);
   if (status) status = co_await CheckSnapshotIsReadable(cluster, name, *snapshot);
+  if (status) status = co_await ConfirmRequester(cluster);
   if (!status) co_return std::unexpected(status.error());
-  Rollback rollback{layout.settings.rollback ? layout.settings.rollback->id
-                                             : GenerateId(cluster.stores.GetLoop()),
-                    snapshot->id};
+  const Rollback rollback{layout.settings.rollback ? layout.settings.rollback->id
+                                                   : GenerateId(cluster.stores.GetLoop()),
+                          snapshot->id};
   // The attach comes first, so that a client that wins a race with it keeps the volume.
-  RollbackSession session(cluster, layout, rollback, /*commits_version=*/true);
+  RollbackSession session(cluster, layout, rollback, &decided->ownership);
   status = co_await session.WaitUntilIdle();
   if (!status) co_return std::unexpected(status.error());
-  bool may_have_begun = false;
-  const SettingsEditor begin = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    Status allowed = session.GetStatus();
-    if (allowed) allowed = CheckCanRollBack(volume);
-    if (allowed && (volume.record.layout.volume_id != layout.volume_id ||
-                    !settings.snapshots.HasId(rollback.snapshot_id) ||
-                    settings.rollback.value_or(rollback).id != rollback.id)) {
-      allowed =
-          MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
-    }
-    may_have_begun |= allowed.has_value();
-    rollback.generation = volume.record.layout.generation + 1;
-    settings.rollback = rollback;
-    return allowed;
-  };
-  const Result<VolumeLayout> begun = co_await UpdateSettings(cluster, name, begin);
-  Result<uint64_t> size_bytes;
-  if (!begun) {
-    size_bytes = std::unexpected(begun.error());
-  } else {
-    session.UpdateLayout(*begun);
-    size_bytes = co_await CompleteRollback(cluster, session, rollback);
-  }
-  if (size_bytes || !may_have_begun) co_return size_bytes;
-  co_return MakeError(size_bytes.error().code,
-                      "{}; if `walbd volume info {}` shows the rollback, the volume admits no "
-                      "client until a controller or this command has finished it",
-                      size_bytes.error().message, name);
+  const RollbackStart start{
+      .volume_name = name,
+      .volume_id = layout.volume_id,
+      .id = rollback.id,
+      .snapshot_id = rollback.snapshot_id,
+      .prepare = [](const VolumeStatus& volume,
+                    VolumeSettings& /*settings*/) { return CheckCanRollBack(volume); },
+      .confirm_session = std::bind_front(&RollbackSession::ConfirmUnder, &session)};
+  const Result<VolumeLayout> begun = co_await BeginRollback(cluster, start);
+  if (!begun) co_return std::unexpected(begun.error());
+  session.UpdateLayout(*begun);
+  const Result<uint64_t> size_bytes =
+      co_await CompleteRollback(cluster, session, begun->settings.rollback.value_or(rollback));
+  if (size_bytes) co_return size_bytes;
+  co_return MakeUnfinishedError(size_bytes.error(), name);
 }
 
 Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout) {
@@ -272,7 +369,8 @@ Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout) {
   if (!inspection) co_return std::unexpected(inspection.error());
   layout = inspection->status.record.layout;
   if (layout.settings.rollback != rollback) co_return Status();
-  RollbackSession session(cluster, layout, rollback, /*commits_version=*/false);
+  if (!rollback.IsConfirmed()) co_return co_await CancelRollback(cluster, layout.name, rollback);
+  RollbackSession session(cluster, layout, rollback, /*decided_record=*/nullptr);
   const Status attached = co_await session.WaitUntilIdle();
   if (!attached) co_return attached;
   // A quorum has promised under this layout, so no client has attached under a later one.
@@ -282,12 +380,10 @@ Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout) {
 }
 
 Task<Status> AbandonRollback(ClusterAccess cluster, std::string name) {
-  const SettingsEditor abandon = [](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
-    settings.rollback.reset();
-    return Status();
-  };
-  const Result<VolumeLayout> layout = co_await UpdateSettingsIfChanged(cluster, name, abandon);
-  co_return layout ? Status() : std::unexpected(layout.error());
+  const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const Rollback rollback = inspection->status.record.layout.settings.rollback.value_or(Rollback());
+  co_return co_await CancelRollback(cluster, name, rollback);
 }
 
 }  // namespace walbd

@@ -6,9 +6,11 @@
 // The functions have the contract of controller/admin.h.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "controller/admin.h"
+#include "controller/settings_update.h"
 
 namespace walbd {
 
@@ -18,7 +20,27 @@ namespace walbd {
 Task<Result<uint64_t>> RollBackVolume(ClusterAccess cluster, std::string name,
                                       std::string snapshot_name);
 
-// Finishes the rollback of `layout`. Fails with kConflict while another process is running it.
+// Gives an attached session `layout`, and succeeds once the session has an epoch under that. No
+// other client has then attached since the session's first epoch.
+using SessionCheck = std::function<Task<Status>(VolumeLayout layout)>;
+
+struct RollbackStart {
+  std::string volume_name;
+  uint64_t volume_id = 0;
+  uint64_t id = 0;  // The session has attached with it.
+  uint64_t snapshot_id = 0;
+  SettingsEditor prepare;  // It runs in each of the two changes of the record.
+  SessionCheck confirm_session;
+};
+
+// Records a Rollback, which a controller finishes if the caller dies. A client may attach at any
+// time before the replicas have the record, and the rollback must not discard its writes. So a
+// first record only keeps new clients out, the session then confirms that it is still the last
+// client, and a second record names the snapshot. The caller gives its session the returned layout.
+Task<Result<VolumeLayout>> BeginRollback(ClusterAccess cluster, RollbackStart start);
+
+// Finishes the rollback of `layout`, or cancels it if it is not confirmed. Fails with kConflict
+// while another process is running a confirmed one.
 Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout);
 
 // Ends a rollback that cannot finish. The volume keeps a mix of its old content and the snapshot's.

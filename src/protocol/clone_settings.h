@@ -55,8 +55,12 @@ struct CloneSettings {
 // only a session that presents `id`.
 struct Rollback {
   uint64_t id = 0;  // Random, and not 0.
+  // It is 0 until the command has confirmed that no client came between its attach and this record.
+  // Nothing is written until then, and an interrupted rollback is canceled.
   uint64_t snapshot_id = 0;
   uint64_t generation = 0;  // Of the layout that began it. A repeated command keeps only `id`.
+
+  bool IsConfirmed() const { return snapshot_id != 0; }
 
   bool operator==(const Rollback&) const = default;
   static void VisitFields(auto& self, auto& visit) {

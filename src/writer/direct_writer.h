@@ -14,6 +14,9 @@ namespace walbd {
 // A DirectWriter does not call `save_guest`, nor the callbacks about client connections.
 struct DirectWriterOptions : WriterOptions {
   std::optional<VolumeVersion> new_version;  // For the first epoch of a VM, which has saved it.
+  // Optional. An error stops the session unless it has committed an epoch. It gets the record on
+  // which the first epoch would be based, unless the session itself has proposed that record.
+  std::function<Status(const VolumeLayout&, const OwnershipRecord&)> check_precondition;
   // The next two are optional, and must not destroy the writer.
   // A VM's write waits for AllowWrites. It runs repeatedly.
   std::move_only_function<void() const> on_version_needed;

@@ -297,6 +297,9 @@ class Decider {
 
   Admission CheckRollback() const {
     if (!settings_.rollback || settings_.rollback->id == session_.rollback_id) return {};
+    // Such a client has come after the rollback's session, which therefore never confirms it.
+    if (!settings_.rollback->IsConfirmed() && (session_.has_attached || !holders_.empty()))
+      return {};
     return Refuse(RefusalReason::kInUse, "volume {} is being rolled back", name_);
   }
 
@@ -304,6 +307,8 @@ class Decider {
   // holder.
   Admission CheckGateway(const std::string& gateway_name, bool is_migration = false) const {
     if (Admission allowed = CheckRollback(); !allowed) return allowed;
+    // The destination of a takeover waits for the end of the rollback.
+    if (settings_.rollback && settings_.rollback->id == session_.rollback_id) return {};
     if (!is_migration && record_.HasCompletedHandover(settings_) &&
         !settings_.IsHandoverDestination(gateway_name)) {
       return Refuse(

@@ -83,6 +83,12 @@ Status OwnershipProposer::CheckRejections() const {
 }
 
 OwnershipResult OwnershipProposer::Decide(OwnershipState state) {
+  const bool is_own_record =
+      state.record.epoch != 0 && state.record.epoch == proposal_.record.epoch;
+  if (options_.check_precondition && !session_.has_attached && !is_own_record) {
+    const Status holds = options_.check_precondition(layout_, state.record);
+    if (!holds) return std::unexpected(Refusal{RefusalReason::kInUse, holds.error()});
+  }
   state.exited_vms = ListExitedVms(state.record, session_.gateway_name, options_.is_vm_gone);
   if (session_.holder) std::erase(state.exited_vms, session_.holder->vm);
   if (generates_versions_) {

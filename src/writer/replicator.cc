@@ -181,7 +181,7 @@ void Replicator::OnAttachEvent(MemberSession& member) {
 
 // An import writes a volume that becomes read-only with its end.
 bool Replicator::IsReadOnly(const VolumeLayout& layout) {
-  return layout.settings.is_read_only && !layout.settings.is_importing;
+  return layout.settings.is_read_only && !layout.settings.is_importing && !layout.settings.rollback;
 }
 
 Error Replicator::MakeReadOnlyError() const {

@@ -97,7 +97,8 @@ def test_rollback_keeps_newer_snapshots_and_bad_requests_change_nothing(cluster,
     newer_content = bytearray(content)
     with connect(get_uri(cluster, "base")) as handle:
         change_content(handle, newer_content, 2)
-        assert_refused(cluster, "is attached by", "volume", "rollback", "base", "--snapshot", "v1")
+        assert_refused(cluster, "is attached by", "volume", "rollback", "base", "--snapshot", "v1",
+                       "--yes")
     cluster.run("snapshot", "create", "base", "v2")
     for _ in range(2):
         cluster.run("volume", "clone", "base", "vm", "--snapshot", "v1", "--if-not-exists")
@@ -106,12 +107,12 @@ def test_rollback_keeps_newer_snapshots_and_bad_requests_change_nothing(cluster,
         ("already exists", "clone", "base", "vm", "--snapshot", "v1"),
         ("has no snapshot v3", "clone", "base", "other", "--snapshot", "v3"),
         ("below the snapshot's", "clone", "base", "other", "--snapshot", "v1", "--size", "1M"),
-        ("has no snapshot v3", "rollback", "base", "--snapshot", "v3"),
+        ("has no snapshot v3", "rollback", "base", "--snapshot", "v3", "--yes"),
         ("--snapshot is required", "rollback", "base"),
     ]:
         assert_refused(cluster, message, "volume", *arguments)
     for name, expected in (("v1", content), ("v2", newer_content)):
-        result = cluster.run("volume", "rollback", "base", "--snapshot", name, "--json")
+        result = cluster.run("volume", "rollback", "base", "--snapshot", name, "--yes", "--json")
         assert 0 < json.loads(result.stdout)["restored_bytes"] < IMAGE_SIZE
         assert export_volume(cluster, directory, "base") == expected
     assert export_volume(cluster, directory, "vm") == content

@@ -51,7 +51,7 @@ class CatalogModel:
         self.change_volume(name)
 
     def roll_back(self, volume, snapshot):
-        self._cluster.run("volume", "rollback", volume, "--snapshot", snapshot)
+        self._cluster.run("volume", "rollback", volume, "--snapshot", snapshot, "--yes")
         self.volumes[volume] = bytearray(self.snapshots[volume, snapshot])
 
     def create_tree(self):
@@ -161,7 +161,7 @@ def test_forced_recovery_from_a_lagging_replica_loses_only_the_snapshots_that_it
     assert {snapshot["name"]: snapshot["copy_count"] for snapshot in list_snapshots(cluster, "base")
             } == {"first": 3, "second": 3, "third": 0, "fourth": 0, "fifth": 3}
     for name in ("third", "fourth"):
-        for arguments in (("clone", "base", "other"), ("rollback", "base")):
+        for arguments in (("clone", "base", "other"), ("rollback", "base", "--yes")):
             assert_fails(cluster.run("volume", *arguments, "--snapshot", name, check=False),
                          f"has its snapshot {name}")
         model.delete_snapshot("base", name)

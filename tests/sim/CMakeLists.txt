@@ -12,6 +12,6 @@ target_link_libraries(walbd_sim_cluster PUBLIC walbd_sim_checker walbd_admin wal
 add_executable(walbd_sim main.cc)
 target_link_libraries(walbd_sim PRIVATE walbd_sim_cluster CLI11::CLI11)
 
-walbd_add_test(sim_scenario_test scenarios walbd_sim_cluster)
+walbd_add_test(sim_scenario_test scenarios walbd_sim_cluster walbd_api)
 add_test(NAME sim_replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh $<TARGET_FILE:walbd_sim> 1 8)
 set_tests_properties(sim_replay PROPERTIES LABELS sim_replay_test)

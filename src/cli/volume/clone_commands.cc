@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include <memory>
 #include <string>
 
@@ -48,10 +46,9 @@ Status RunAbandonRollback(ClusterClient& client, const RestoreArguments& argumen
 
 Status RunRollback(ClusterClient& client, const RestoreArguments& arguments) {
   if (arguments.abandons) return RunAbandonRollback(client, arguments);
-  const Status confirmed =
-      Confirm(arguments.is_confirmed || isatty(STDIN_FILENO) == 0,
-              fmt::format("discard the changes to volume '{}' since snapshot {}", arguments.name,
-                          arguments.snapshot_name));
+  const Status confirmed = Confirm(
+      arguments.is_confirmed, fmt::format("discard the changes to volume '{}' since snapshot {}",
+                                          arguments.name, arguments.snapshot_name));
   if (!confirmed) return confirmed;
   const Result<uint64_t> size_bytes =
       client.Execute(RollBackVolumeOperation{arguments.name, arguments.snapshot_name});

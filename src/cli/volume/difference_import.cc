@@ -19,7 +19,6 @@
 #include "controller/placement.h"
 #include "controller/settings_update.h"
 #include "controller/volume_rollback.h"
-#include "metadata/catalog.h"
 #include "protocol/snapshot_client.h"
 #include "writer/quorum_reader.h"
 
@@ -31,10 +30,11 @@ constexpr Duration kChangeListTimeout = 60s;
 constexpr Duration kImportRetryDelay = 50ms;
 constexpr Duration kReleaseTimeout = 2s;  // For the replicas to see the end of a session.
 
+// The first call binds `name` to its volume for the rest of the import.
 Result<VolumeLayout> FetchRecordedLayout(ClusterClient& client, const std::string& name) {
-  Catalog catalog(client.GetAccess().metadata);
-  const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(name));
+  const Result<VolumeRecord> record = client.Run(ReadVolumeRecord, name);
   if (!record) return std::unexpected(record.error());
+  client.BindVolume(record->layout);
   return record->layout;
 }
 
@@ -161,11 +161,19 @@ class DifferenceImporter {
       return Status();
     });
     if (status && digest.GetValue() != base_.content_digest) status = mismatch;
+    // An existing snapshot keeps its content id, by which earlier exports know it.
     if (status)
-      status = client_.Run(RecordSnapshotIdentity, layout_.name, base->id, base_.content_id,
-                           uint64_t{0});
+      status = client_.Run(RecordSnapshotIdentity, layout_.name, base->id,
+                           is_new ? base_.content_id : 0, is_new ? 0 : base_.content_digest);
     if (status) return base;
-    if (is_new) std::ignore = client_.Run(DeleteSnapshot, layout_.name, base_.name);
+    // Another import may have adopted the snapshot meanwhile.
+    const SettingsEditor remove = [&](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+      const SnapshotRecord* own = settings.snapshots.FindById(base->id);
+      if (own != nullptr && own->source_id == 0 && own->content_digest == 0)
+        settings.snapshots.Remove(own->id);
+      return Status();
+    };
+    if (is_new) std::ignore = client_.Run(UpdateSettings, layout_.name, remove);
     return std::unexpected(status.error());
   }
 
@@ -216,25 +224,27 @@ class DifferenceImporter {
   }
 
   Status StartRollback(uint64_t base_id) {
-    const SettingsEditor start = [&](const VolumeStatus& volume,
-                                     VolumeSettings& settings) -> Status {
-      const VolumeLayout& layout = volume.record.layout;
-      if (layout.volume_id != layout_.volume_id || !settings.snapshots.HasId(base_id) ||
-          (settings.rollback && settings.rollback->id != rollback_id_)) {
-        return MakeBaseError("a concurrent operation has changed the volume");
-      }
-      // A writer would append that marker among the file's blocks.
+    // A writer would append a requested marker among the file's blocks. That of another import is
+    // a leftover, because this session has the volume.
+    const SettingsEditor end_request = [&](const VolumeStatus& /*volume*/,
+                                           VolumeSettings& settings) -> Status {
       const SnapshotRecord* requested =
           settings.snapshots.FindById(settings.snapshots.requested_id);
-      if (requested != nullptr && requested->name != snapshot_.name)
+      if (requested == nullptr) return {};
+      if (requested->name != snapshot_.name && requested->source_id == 0)
         return MakeBaseError(fmt::format("snapshot {} is being created", requested->name));
-      if (requested != nullptr) settings.snapshots.Remove(requested->id);
-      settings.rollback = Rollback{rollback_id_, base_id, layout.generation + 1};
+      settings.snapshots.Remove(requested->id);
       return {};
     };
+    const SessionCheck confirm_session = [this](const VolumeLayout& layout) {
+      session_.GetWriter().UpdateLayout(layout);
+      return session_.ConfirmOwnership();
+    };
+    const RollbackStart start{layout_.name, layout_.volume_id, rollback_id_,
+                              base_id,      end_request,       confirm_session};
     return ApplyLayout(client_.RunAudited(
         fmt::format("import snapshot {} into volume {}", snapshot_.name, layout_.name),
-        UpdateSettings(client_.GetAccess(), layout_.name, start)));
+        BeginRollback(client_.GetAccess(), start)));
   }
 
   void FinishRequest(uint64_t block_count, const Status& status) {
@@ -332,7 +342,7 @@ Result<uint64_t> ApplyDifference(ClusterClient& client, const std::string& volum
   if (!layout) return std::unexpected(layout.error());
   Result<uint64_t> data_bytes = DifferenceImporter(client, *layout, file).Run();
   const Result<VolumeLayout> finished = FinishRollback(client, volume_name);
-  if (finished) return data_bytes;
+  if (finished || finished.error().code == ErrorCode::kNotFound) return data_bytes;
   const Error& error = data_bytes ? finished.error() : data_bytes.error();
   return MakeError(
       error.code,

@@ -61,20 +61,24 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image,
                             const PortableSnapshot* snapshot, VolumeLayout& layout) {
   Result<uint64_t> data_bytes = CopyImageToVolume(client, image, layout);
   if (!data_bytes) return data_bytes;
+  const auto explain = [&layout](const Error& error) {
+    if (error.code != ErrorCode::kNotFound) return std::unexpected(error);
+    return MakeError(ErrorCode::kConflict, "volume {} was replaced during its import, or deleted",
+                     layout.name);
+  };
   if (snapshot != nullptr) {
     const auto created =
         client.Run(CreateSnapshots, MakeImportedSnapshotSpec(layout.name, *snapshot));
-    if (!created) return std::unexpected(created.error());
+    if (!created) return explain(created.error());
   }
-  const auto mark_complete = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
+  const auto mark_complete = [](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
     settings.is_importing = false;
-    if (volume.record.layout.volume_id == layout.volume_id) return {};
-    return MakeError(ErrorCode::kConflict, "volume {} was replaced during its import", layout.name);
+    return Status();
   };
   const Result<VolumeLayout> completed =
       client.RunAudited("complete the import of volume " + layout.name,
                         UpdateSettings(client.GetAccess(), layout.name, mark_complete));
-  if (!completed) return std::unexpected(completed.error());
+  if (!completed) return explain(completed.error());
   layout = *completed;
   return data_bytes;
 }
@@ -128,6 +132,7 @@ Status ImportNewVolume(ClusterClient& client, const ImageArguments& arguments, I
   CatchInterruptions();
   Result<VolumeLayout> layout = client.Execute(volume);
   if (!layout) return std::unexpected(layout.error());
+  client.BindVolume(*layout);
   const Result<uint64_t> data_bytes = FillVolume(client, image, snapshot, *layout);
   if (data_bytes) {
     PrintImport(*layout, *data_bytes, start_time);

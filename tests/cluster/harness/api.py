@@ -62,6 +62,9 @@ class ApiClient:
         text = body if body is None or isinstance(body, bytes) else json.dumps(body)
         self._connection.request(method, "/v1" + path, text)
 
+    def close(self) -> None:
+        self._connection.close()
+
     def request(self, method: str, path: str, body: Any = None) -> tuple[int, Any]:
         """Returns the status and the parsed body. `path` follows /v1."""
         self.send(method, path, body)

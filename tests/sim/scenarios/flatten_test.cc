@@ -87,6 +87,24 @@ TEST_P(FlattenTest, P9RestoredRecordWithAncestorsExposesNoDiscardedBlock) {
   EXPECT_EQ(scenario.ReadBlock(scenario.AttachVolume(clone), 1), kZeroContent);
 }
 
+TEST_P(FlattenTest, P9ReplicaThatHasMissedARollbackProvesNoCopy) {
+  CloneOperator& commands = scenario.GetOperator();
+  CloneScenario::Snapshot& fresh = scenario.CreateSnapshot(clone);
+  Client& client = scenario.AttachVolume(clone);
+  scenario.WriteBlocks(client, 0, kImageBlockCount);
+  scenario.RunFor(5s);
+  scenario.Detach(client);
+  for (ControllerHost& controller : scenario.GetControllers()) controller.Kill();
+  NodeHost& node = scenario.GetMemberNode(scenario.GetLayout(clone).members.front());
+  node.Kill(KillMode::kCrash);
+  ASSERT_TRUE(scenario.Run(commands.RollBack(fresh)));
+  ASSERT_TRUE(scenario.Run(commands.DeleteSnapshot(fresh)));
+  node.Start();
+  scenario.WaitUntil("the node serves", [&] { return node.IsServing(); });
+  ASSERT_TRUE(Flatten());
+  scenario.ReadAllBlocks(scenario.AttachVolume(clone));
+}
+
 TEST_P(FlattenTest, P7KeepsASavedGuestCurrent) {
   VirtualMachine source(scenario, scenario.GetGateway(kFirstGateway), clone);
   scenario.WaitUntil("the VM attaches", [&] { return source.IsAttached(); });
@@ -110,10 +128,20 @@ TEST_P(FlattenTest, ExcludesSnapshotsAndWaitsForEveryVoter) {
   CloneScenario::Snapshot& snapshot = scenario.CreateSnapshot(clone);
   EXPECT_THAT(Flatten(), FailsWith(ErrorCode::kConflict, "its snapshots would still inherit"));
   ASSERT_TRUE(scenario.Run(commands.DeleteSnapshot(snapshot)));
+  Status status;
+  TaskGroup command;
+  command.Spawn(AssignResult(commands.Flatten(clone), status));
+  scenario.WaitUntil("the flatten begins",
+                     [&] { return scenario.GetLayout(clone).settings.clone.is_flattening; });
   scenario.GetNode(kC).Kill();
-  EXPECT_THAT(Flatten(), FailsWith(ErrorCode::kTimeout, "lacks the copies"));
+  scenario.RunFor(5s);
   EXPECT_THAT(scenario.Run(commands.CreateSnapshot(clone)),
               FailsWith(ErrorCode::kConflict, "is being flattened"));
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  EXPECT_THAT(status, FailsWith(ErrorCode::kTimeout, "lacks the copies"));
+  EXPECT_THAT(Flatten(), FailsWith(ErrorCode::kUnavailable, "cannot flatten"));
+  // Neither failure keeps the degraded clone from being backed up.
+  ASSERT_TRUE(scenario.Run(commands.DeleteSnapshot(scenario.CreateSnapshot(clone))));
   scenario.StartNodes({kC});
   EXPECT_TRUE(Flatten());
   EXPECT_TRUE(Flatten());

@@ -1,5 +1,7 @@
 // A rollback is atomic, keeps newer snapshots (P9), and outdates every saved guest (P7).
 
+#include "controller/attachment_admin.h"
+#include "controller/settings_update.h"
 #include "controller/volume_rollback.h"
 #include "io/concurrency.h"
 #include "tests/sim/cluster/virtual_machine.h"
@@ -17,6 +19,11 @@ class RollbackTest : public ScenarioTest {
   // Without the operator, which would close the volume's clients first.
   Task<Result<uint64_t>> StartCommand() {
     return RollBackVolume(scenario.GetAdminAccess(), volume.name, "snapshot1");
+  }
+  void WaitUntilRollbackIsConfirmed() {
+    scenario.WaitUntil("the rollback begins", [&] {
+      return scenario.GetLayout(volume).settings.rollback.value_or(Rollback()).IsConfirmed();
+    });
   }
   void ChangeContent(CheckedVolume& changed) {
     Client& client = scenario.AttachVolume(changed);
@@ -65,8 +72,7 @@ TEST_P(RollbackTest, P9InterruptedRollbackSurvivesAPowerCutAndKeepsItsSnapshot) 
   Result<uint64_t> result;
   TaskGroup command;
   command.Spawn(AssignResult(StartCommand(), result));
-  scenario.WaitUntil("the rollback begins",
-                     [&] { return scenario.GetLayout(volume).settings.rollback.has_value(); });
+  WaitUntilRollbackIsConfirmed();
   scenario.RunFor(GetParam() * 2ms);
   command.CancelAll();
   scenario.CutAllPower();
@@ -79,6 +85,39 @@ TEST_P(RollbackTest, P9InterruptedRollbackSurvivesAPowerCutAndKeepsItsSnapshot) 
   image.may_be_deleted = false;
   EXPECT_THAT(scenario.Run(GetVolumeStatus(scenario.GetAdminAccess(), volume.name)).value().problem,
               testing::HasSubstr("rolled back"));
+  EXPECT_TRUE(RollBack(image));
+}
+
+TEST_P(RollbackTest, ControllerFinishesAnInterruptedRollbackAfterATakeover) {
+  ChangeContent(volume);
+  Result<uint64_t> result;
+  TaskGroup command;
+  volume.attachments.BeginWritingAttach();
+  command.Spawn(AssignResult(StartCommand(), result));
+  WaitUntilRollbackIsConfirmed();
+  command.CancelAll();
+  const std::string destination = scenario.GetGateway(kSecondGateway).GetName();
+  ASSERT_TRUE(scenario.Run(TakeOverVolume(scenario.GetAdminAccess(), volume.name, destination)));
+  ASSERT_TRUE(
+      scenario.PollUntil([&] { return !scenario.GetLayout(volume).settings.rollback; }, 60s));
+  ASSERT_TRUE(scenario.Run(EndHandover(scenario.GetAdminAccess(), volume.name)));
+  volume.attachments.EndWritingAttach();
+  volume.history.ReplaceContent(image.history.GetContents());
+}
+
+TEST_P(RollbackTest, EndOfAnInterruptedImportRemovesItsUnfinishedSnapshot) {
+  const SettingsEditor interrupt = [&](const VolumeStatus& status, VolumeSettings& settings) {
+    const uint64_t generation = status.record.layout.generation + 1;
+    settings.rollback = Rollback{1, image.id, generation};
+    settings.snapshots.records.push_back({.id = 3, .name = "copy", .source_id = 5});
+    settings.snapshots.requested_id = 3;
+    settings.snapshots.request_generation = generation;
+    return Status();
+  };
+  ASSERT_TRUE(scenario.Run(UpdateSettings(scenario.GetAdminAccess(), volume.name, interrupt)));
+  ASSERT_TRUE(
+      scenario.PollUntil([&] { return !scenario.GetLayout(volume).settings.rollback; }, 60s));
+  EXPECT_FALSE(scenario.GetLayout(volume).settings.snapshots.HasId(3));
   EXPECT_TRUE(RollBack(image));
 }
 

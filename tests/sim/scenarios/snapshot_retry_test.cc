@@ -38,6 +38,26 @@ TEST_P(SnapshotRetryTest, GroupThatWasInterruptedBetweenItsConfirmationsIsComple
   }
 }
 
+TEST_P(SnapshotRetryTest, RepetitionForOneVolumeDoesNotConfirmItsGroup) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {256, 256}});
+  Simulation& simulation = scenario.GetSimulation();
+  scenario.WriteBlock(scenario.Attach(kSecondGateway, AttachMode::kClient, {}, 1), 0);
+  scenario.GetGateway(kSecondGateway).Pause();
+  TaskResult<Result<std::vector<SnapshotRecord>>> result;
+  TaskGroup command;
+  command.Spawn(StoreResult(CreateGroupIfAbsent(scenario), result));
+  scenario.WaitUntil("the first marker is appended",
+                     [&] { return scenario.GetEventCount("writer.marker_appended") > 0; });
+  scenario.RunFor(100ms);
+  command.CancelAll();
+  const CreateSnapshotOperation single{{scenario.GetVolume(0).name}, "daily", true};
+  ASSERT_TRUE(simulation.RunTask(ExecuteOperation(scenario.GetAdminAccess(), single)));
+  const auto group = simulation.RunTask(CreateGroupIfAbsent(scenario));
+  ASSERT_FALSE(group);
+  EXPECT_EQ(group.error().code, ErrorCode::kAlreadyExists);
+  scenario.GetGateway(kSecondGateway).Resume();
+}
+
 TEST_P(SnapshotRetryTest, SnapshotsOfDifferentInstantsAreNoGroup) {
   Scenario scenario(GetParam(), {.volume_block_counts = {256, 256}});
   for (const CheckedVolume* volume : scenario.GetVolumes()) {

@@ -1,0 +1,17 @@
+# A takeover keeps an interrupted rollback from finishing
+
+Status: fixed
+
+Found by a model that tested snapshots.
+
+**Symptom.** After a host died during a rollback, `volume takeover` left the volume unavailable for as long as its handover was open. `volume set --read-only`
+did the same.
+
+**Cause.** A completed handover admitted only its destination, and so refused the rollback's own session. A read-only volume held that session's writes.
+
+**Fix.** The session that presents the rollback's id is admitted beside any handover, and writes to a read-only volume. `--read-only` is refused during a
+rollback.
+
+**Cost.** None.
+
+**Test.** `RollbackTest.ControllerFinishesAnInterruptedRollbackAfterATakeover`.
