@@ -9,7 +9,8 @@
 | An attachment's name | Random for each publication | The node's name. A node that was fenced, and gets the volume again later, could reconnect its old device with an outdated page cache |
 | A clone of a volume | Snapshot, clone, flatten, and delete the snapshot | A thin clone. Kubernetes expects that the source can be deleted, and nobody would own the snapshot |
 | Deleting a volume with snapshots | Refused | Passing it on: walbd would delete snapshots that Kubernetes still lists |
-| A fenced device | Its I/O is failed once a read has stalled for 5 s and `volume map` reports the volume lost | Either sign alone. An outage stalls reads, and a loss of etcd hides volumes that still work |
+| A fenced device | Its I/O is failed once a read has stalled for 5 s and the replicas or a tombstone prove the fencing | The error codes of `volume map`, which [a loss of etcd causes too](bugs/etcd_loss_fails_pod_io.md) |
+| Reserving a raw device's index | A read-only loop device on top of it | A descriptor in the driver or the keeper, which ends with their container. Indexes that are never reused, of which there are too few |
 
 The driver lists neither volumes nor snapshots, which CSI allows.
 
@@ -28,6 +29,6 @@ In the last run the API server accepted `csi/kubernetes`, and the sidecars had o
 upstream's latest source, not the tags that the manifests name. One `NodeStageVolume` exceeded the kubelet's 2 minutes. Its repetitions got `ABORTED` until it had finished, and the pod then started.
 
 `csi/Containerfile` was built with Buildah 1.28, on a minimal Debian 12 from `debootstrap` in place of the published base image. The four controller tests of `test_csi.py` passed against
-the driver in that image, with the arguments of the manifest. The image has every program that the node service calls.
+the driver in that image, with the arguments of the manifest. Those runs preceded the loop devices and overlays of `stacked_devices.py`, which only our own tests have run.
 
 Not run: the node service in the image, the manifests' pods, the resizer and the snapshotter, two kubelets, and KubeVirt. The node test of `test_csi.py` also passed once with XFS. Our own tests cover expansion, snapshots, fencing and two attachments through CSI's calls.

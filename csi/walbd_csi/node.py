@@ -7,7 +7,8 @@ from pathlib import Path
 
 from grpc import StatusCode
 
-from .common import FILE_SYSTEM_TYPES, CsiError, Json, VolumeLocks, require_fields, require_name
+from .common import (FILE_SYSTEM_TYPES, CsiError, Json, VolumeLocks, ignore_errors, require_fields,
+                     require_name)
 from .devices import SECTOR_SIZE, Devices, hold_device
 from .file_systems import (Mount, find_mount, format_if_blank, grow_file_system, mount_device,
                            run_program, unmount)
@@ -100,7 +101,8 @@ class NodeService:
         with self._locks.hold(request.volume_id):
             unmount(Path(request.path))
             if mapping := self._devices.find_mapping(request.volume_id):
-                with hold_device(mapping) as device:
+                # A fenced device may be gone by now.
+                with ignore_errors(StatusCode.FAILED_PRECONDITION), hold_device(mapping) as device:
                     remove_stacked_devices(device)
                 self._devices.unmap_volume(request.volume_id)
         return {}

@@ -77,6 +77,9 @@ Result<uint32_t> SendCommand(uint8_t command, std::optional<uint32_t> index,
   nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, ReadIndexFromReply, &chosen_index);
   const int result = nl_send_sync(socket.get(), message);  // It frees `message`.
   if (result >= 0) return chosen_index;
+  if (result == -NLE_INVAL && index)
+    return MakeError(ErrorCode::kNotFound, "/dev/nbd{} is not connected to {}", *index,
+                     export_name);
   return MakeError(result == -NLE_PERM ? ErrorCode::kPermissionDenied : ErrorCode::kIo,
                    "the kernel's NBD driver refuses the request for {}: {}", export_name,
                    nl_geterror(result));
@@ -175,7 +178,11 @@ Status KernelDevice::SetDisconnectOnClose(bool is_enabled) const {
   });
 }
 
+// The kernel checks the export's name in every command but this one. A device that is already
+// disconnected may pass its index to another volume at any time.
 Status KernelDevice::Disconnect() const {
+  if (Status connected = SetDisconnectOnClose(false); !connected)
+    return connected.error().code == ErrorCode::kNotFound ? Status() : connected;
   return ChangeDevice(*this, NBD_CMD_DISCONNECT, [](nl_msg* /*message*/) {});
 }
 

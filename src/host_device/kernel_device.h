@@ -36,8 +36,8 @@ struct KernelDevice {
   Status OfferSocket(const FileDescriptor& socket) const;
   // Does nothing unless `size_bytes` is larger than the device.
   Status Grow(uint64_t size_bytes) const;
-  // While it is enabled, the last close disconnects the device. It fails for a disconnected device,
-  // except on kernels that let OfferSocket connect one again.
+  // While it is enabled, the last close disconnects the device. It fails with kNotFound for a
+  // disconnected device, except on kernels that let OfferSocket connect one again.
   Status SetDisconnectOnClose(bool is_enabled) const;
   // Fails its outstanding and later requests. The device keeps its index until its last close.
   Status Disconnect() const;

@@ -164,7 +164,7 @@ Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
   }
   // The call also cancels what an interrupted `unmap` has requested.
   if (Status connected = device.SetDisconnectOnClose(false); !connected) {
-    if (connected.error().code == ErrorCode::kPermissionDenied) return connected;
+    if (connected.error().code != ErrorCode::kNotFound) return connected;
     return MakeError(ErrorCode::kConflict,
                      "{} was unmapped, but is still open; unmount or close it first",
                      device.GetPath());
@@ -240,8 +240,8 @@ Result<FileDescriptor> ClaimAndFlush(const KernelDevice& device) {
 Status RemoveUnusedDevice(const KernelDevice& device) {
   Result<FileDescriptor> claim = ClaimAndFlush(device);
   if (!claim) return std::unexpected(claim.error());
-  if (!device.Exists()) return {};
-  if (!device.SetDisconnectOnClose(true)) return device.Disconnect();
+  if (Status requested = device.SetDisconnectOnClose(true); !requested)
+    return requested.error().code == ErrorCode::kNotFound ? Status() : requested;
   claim = FileDescriptor();
   const TimePoint deadline = ReadClock() + kLastCloseTimeout;
   while (device.Exists() && ReadClock() < deadline) std::this_thread::sleep_for(10ms);
