@@ -76,7 +76,7 @@ has lost would be appended again over later content.
 | A message and a tombstone in etcd | The controller would have to reconcile lagging replicas, which get the marker after the deletion |
 | Absence from a layout whose last request is at least as new as the marker | Chosen. Layouts already reach every replica and survive the loss of etcd. A conflict of layouts takes the union, and a creation first adopts the snapshots that only the replicas know |
 
-A resync overwrites blocks without preserving them. Afterwards it drops the deltas since its base, starts a delta without a snapshot, and
+In release 0.4.0, a resync overwrote blocks without preserving them, which [has changed](snapshot-resync.md). Afterwards it drops the deltas since its base, starts a delta without a snapshot, and
 imports for each incomplete snapshot the blocks that the source lists as changed. That uses the two requests that a backup needs, and the
 replicas' deltas need not correspond.
 

@@ -2,6 +2,7 @@
 #include <array>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "admin/block_comparison.h"
 #include "controller/admin.h"
@@ -16,11 +17,14 @@ namespace {
 constexpr size_t kMaxConcurrentVerifyChunks = 16;
 constexpr Duration kVerifyRequestTimeout = 15s;
 constexpr Duration kVerifyRetryInterval = 100ms;
+constexpr int kMaxDisputeCount = 16;
+constexpr size_t kMaxSharedBadBlocks = size_t{1} << 20;
 
 struct PendingBlock {
   uint64_t block = 0;
   BlockComparison comparison;
   bool was_damaged = false;
+  int dispute_count = 0;  // How often the replicas were asked to decide a snapshot's block.
 };
 
 // The blocks of one page that any replica lists, in chunks of at most kMaxReadBlocks.
@@ -96,6 +100,7 @@ class Verifier {
   using Replies = std::array<typename Request::Reply, kReplicaCount>;
 
   // It skips a snapshot that no replica has, as after a forced recovery, and one that is deleted.
+  // The blocks that a skipped or unfinished snapshot has preserved belong to the previous one.
   Task<> VerifySnapshots(Catalog& catalog, const VolumeLayout& layout) {
     const ListSnapshotsRequest list_request{.min_commit_seq = commit_seq_};
     const Replies<ListSnapshotsRequest> lists = co_await CallVoters(list_request);
@@ -103,16 +108,23 @@ class Verifier {
     for (const ListSnapshotsReply& reply : lists) {
       for (const SnapshotInfo& info : reply.list.snapshots) marker_seqs[info.id] = info.marker.seq;
     }
+    uint64_t end_seq = commit_seq_ + 1;
     for (const SnapshotRecord& snapshot : layout.settings.snapshots.records | std::views::reverse) {
       if (!status_ || snapshot.IsCreating() || !marker_seqs.contains(snapshot.id)) continue;
       snapshot_ = &snapshot;
+      const uint64_t marker_seq = marker_seqs.at(snapshot.id);
       for (uint64_t first_block = 0; first_block < block_count_ && status_;) {
-        const ListSnapshotChangesRequest request{0, snapshot.id, marker_seqs.at(snapshot.id) + 1,
+        const ListSnapshotChangesRequest request{0, snapshot.id, std::max(end_seq, marker_seq + 1),
                                                  first_block};
         first_block = co_await VerifyPage(request);
       }
       if (status_) {
         ++report_.compared_snapshot_count;
+        end_seq = marker_seq;
+        const bool has_bad_block = !shared_bad_blocks_.empty() &&
+                                   *shared_bad_blocks_.begin() < snapshot.size_bytes / kBlockSize;
+        if (has_bad_block || has_untracked_bad_blocks_)
+          report_.bad_snapshot_names.push_back(snapshot.name);
         continue;
       }
       const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
@@ -156,6 +168,7 @@ class Verifier {
     request.min_commit_seq = commit_seq_;
     request.ranges = GetRanges(blocks);
     if (snapshot_ != nullptr) request.snapshot_id = snapshot_->id;
+    request.is_disputed = std::ranges::any_of(blocks, &PendingBlock::dispute_count);
     const Replies<HashBlocksRequest> replies = co_await CallVoters(request);
     for (size_t index = 0; index < kReplicaCount; ++index) {
       if (replies[index].hashes.size() != blocks.size()) Fail(index, "wrong number of hashes");
@@ -173,7 +186,14 @@ class Verifier {
         has_damage = has_damage || !samples[index].hash;
         pending.was_damaged = pending.was_damaged || !samples[index].hash;
       }
-      if (const std::optional<BlockVerdict> verdict = pending.comparison.AddRound(samples)) {
+      std::optional<BlockVerdict> verdict = pending.comparison.AddRound(samples);
+      if (verdict == BlockVerdict::kDifferent && snapshot_ != nullptr &&
+          pending.dispute_count++ < kMaxDisputeCount) {
+        pending.comparison = {};
+        pending.was_damaged = true;
+        verdict.reset();
+      }
+      if (verdict) {
         if (pending.was_damaged && verdict == BlockVerdict::kIdentical)
           ++report_.repaired_block_count;
         RecordVerdict(pending.block, *verdict);
@@ -183,20 +203,20 @@ class Verifier {
     }
     blocks = std::move(undecided_blocks);
     if (!blocks.empty()) client_.GetLoop().CountEvent("controller.verify_reread");
-    // The replica repairs a block that it has found damaged.
-    if (has_damage) co_await Sleep(client_.GetLoop(), kVerifyRetryInterval);
+    // The replica repairs a block that it has found damaged, or in which it is outvoted.
+    if (has_damage || request.is_disputed) co_await Sleep(client_.GetLoop(), kVerifyRetryInterval);
   }
 
   void RecordVerdict(uint64_t block, BlockVerdict verdict) {
+    shared_bad_blocks_.erase(block);
     if (verdict == BlockVerdict::kUnsettled) ++report_.unsettled_block_count;
     if (verdict == BlockVerdict::kIdentical || verdict == BlockVerdict::kUnsettled) return;
     ++(verdict == BlockVerdict::kDamaged ? report_.damaged_block_count
                                          : report_.differing_block_count);
-    if (snapshot_ == nullptr) {
-      if (report_.bad_blocks.size() < kMaxReportedBlocks) report_.bad_blocks.push_back(block);
-    } else if (std::ranges::count(report_.bad_snapshot_names, snapshot_->name) == 0) {
-      report_.bad_snapshot_names.push_back(snapshot_->name);
-    }
+    if (snapshot_ == nullptr && report_.bad_blocks.size() < kMaxReportedBlocks)
+      report_.bad_blocks.push_back(block);
+    has_untracked_bad_blocks_ |= shared_bad_blocks_.size() == kMaxSharedBadBlocks;
+    if (!has_untracked_bad_blocks_) shared_bad_blocks_.insert(block);
   }
 
   // The replies are meaningful only if `status_` is still good.
@@ -246,6 +266,10 @@ class Verifier {
   VerifyOptions options_;
   uint64_t commit_seq_ = 0;                   // The highest that any replica has reported.
   const SnapshotRecord* snapshot_ = nullptr;  // The one that is being compared.
+  // The bad blocks of the content that was compared last. An older snapshot has them too, unless it
+  // has preserved its own version.
+  std::set<uint64_t> shared_bad_blocks_;
+  bool has_untracked_bad_blocks_ = false;
   Status status_;
   VerifyReport report_;
 };

@@ -183,11 +183,16 @@ struct ReadBlocksReply {
   uint64_t commit_epoch = 0;  // Of the entry at `commit_seq`.
   BlockData data;
   bool has_had_marker = false;  // See SnapshotSet::HasHadMarker.
+  // For a snapshot: `data` has damaged blocks, and a device read failed while it was read.
+  bool has_read_error = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.commit_seq, self.commit_epoch, self.data);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(80, self.has_had_marker); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(80, self.has_had_marker);
+    visit(82, self.has_read_error);
+  }
   static auto& GetPayload(auto& self) { return self.data.payload; }
 };
 
@@ -242,10 +247,13 @@ struct HashBlocksRequest : ReadBlocksRequest {
   // copy matches its stored salted hash, the reply has the copy's hash.
   std::vector<uint8_t> candidate_block;
   uint64_t snapshot_id = 0;  // If it is not 0, the blocks are that snapshot's.
+  // The replicas differ in those blocks of the snapshot, and this one is to compare them too.
+  bool is_disputed = false;
 
   static void VisitExtensions(auto& self, auto& visit) {
     visit(20, self.candidate_block);
     visit(245, self.snapshot_id);
+    visit(82, self.is_disputed);
     visit(75, self.priority);
   }
 };

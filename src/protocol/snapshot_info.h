@@ -18,7 +18,8 @@ inline LogEntry MakeSnapshotMarker(uint64_t snapshot_id, uint64_t generation) {
 
 inline uint64_t GetSnapshotId(const LogEntry& marker) { return marker.session_id; }
 
-// A replica ignores the markers beyond this many snapshots, which bounds its checkpoint record.
+// A replica with this many snapshots admits no marker until it has deleted one, which bounds its
+// checkpoint record.
 inline constexpr size_t kMaxStoredSnapshots = 1024;
 
 struct MarkerPosition {
@@ -37,6 +38,9 @@ struct SnapshotInfo {
   // older ones are then unreadable there.
   bool is_complete = false;
   uint64_t allocated_bytes = 0;  // For the blocks that changed before the next snapshot.
+  // It is incomplete, but the older ones are readable without it. It is not encoded: a replica's
+  // reply omits such a snapshot.
+  bool is_covered = false;
 
   bool operator==(const SnapshotInfo&) const = default;
   static void VisitFields(auto& self, auto& visit) {
@@ -48,11 +52,13 @@ struct SnapshotList {
   std::vector<SnapshotInfo> snapshots;  // Oldest first.
   MarkerPosition last_marker;           // The last one that counted, even if it was deleted.
 
-  // Whether the snapshot is listed, and it and all later ones are complete.
+  // Whether the snapshot is listed, and it and all later ones that it depends on are complete.
   bool IsReadable(uint64_t snapshot_id) const {
     const auto position = std::ranges::find(snapshots, snapshot_id, &SnapshotInfo::id);
-    return position != snapshots.end() &&
-           std::ranges::all_of(position, snapshots.end(), &SnapshotInfo::is_complete);
+    return position != snapshots.end() && position->is_complete &&
+           std::all_of(position, snapshots.end(), [](const SnapshotInfo& later) {
+             return later.is_complete || later.is_covered;
+           });
   }
 
   static void VisitFields(auto& self, auto& visit) { visit(self.snapshots, self.last_marker); }

@@ -169,7 +169,14 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
       AppendBlock(differing, blocks[index]);
     }
   }
-  if (CountBlocks(differing) < blocks.size()) core_.loop.CountEvent("replica.resync_hash_matched");
+  if (CountBlocks(differing) == blocks.size()) co_return differing;
+  core_.loop.CountEvent("replica.resync_hash_matched");
+  // A kept block is as new as the source's.
+  if (reply->commit_seq > core_.log.GetStableSeq()) {
+    const Status included =
+        co_await session_.IncludeCommitPosition(session_.GetSource(), reply->commit_seq);
+    if (!included) co_return std::unexpected(included.error());
+  }
   co_return differing;
 }
 

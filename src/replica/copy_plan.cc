@@ -78,6 +78,9 @@ Task<Status> CopyPlan::DiscardHoles(uint64_t min_run_blocks) {
   const Result<Roaring> holes = co_await FindSourceHoles(std::move(candidates));
   if (!holes) co_return std::unexpected(holes.error());
   if (holes->isEmpty()) co_return Status();
+  const Status included = co_await session_.IncludeCommitPosition(
+      session_.GetSource(), session_.GetMinCommitPosition().seq);
+  if (!included) co_return included;
   // The writes of an earlier attempt must be checkpointed before the allocation is relied on.
   std::vector<BlockRange> no_blocks;
   co_await session_.WriteBlocks(std::move(no_blocks), BlockData());

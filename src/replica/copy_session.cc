@@ -44,12 +44,27 @@ Task<Result<std::vector<BlockRange>>> CopySession::CopyIntactBlocks(
     Member peer, std::vector<BlockRange> ranges) {
   Result<ReadBlocksReply> reply = co_await sources_.ReadBlocks(peer, ranges, GetReadPriority());
   if (!reply) co_return std::unexpected(std::move(reply.error()));
-  newest_position_ = std::max(newest_position_, {reply->commit_epoch, reply->commit_seq});
+  co_await RecordPosition({reply->commit_epoch, reply->commit_seq});
   PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
   if (!blocks.intact_ranges.empty()) {
     co_await WriteBlocks(std::move(blocks.intact_ranges), std::move(blocks.intact_data));
   }
   co_return std::move(blocks.damaged_ranges);
+}
+
+Task<> CopySession::RecordPosition(LogPosition position) {
+  newest_position_ = std::max(newest_position_, position);
+  const auto is_stable = [&] { return position.seq <= core_.log.GetStableSeq(); };
+  if (is_stable() || core_.context.GetStore().GetFormatVersion() < kFeatureFormatVersion) co_return;
+  // The batches that arrive during one journal write share the next.
+  if (saved_position_ < position) co_await core_.WaitUntilDurable();
+  if (is_stable()) co_return;
+  if (saved_position_ < position) {
+    LogPosition& recorded = core_.metadata.resync->newest_position;
+    saved_position_ = recorded = std::max(recorded, newest_position_);
+    core_.SaveMetadata();
+  }
+  co_await core_.WaitUntilDurable();
 }
 
 Task<> CopySession::WriteBlocks(std::vector<BlockRange> ranges, BlockData data) {
@@ -63,7 +78,7 @@ Task<Status> CopySession::IncludeCommitPosition(Member peer, uint64_t min_commit
   const Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(std::move(peer), std::move(no_blocks), min_commit_seq);
   if (!reply) co_return std::unexpected(reply.error());
-  newest_position_ = std::max(newest_position_, {reply->commit_epoch, reply->commit_seq});
+  co_await RecordPosition({reply->commit_epoch, reply->commit_seq});
   co_return Status();
 }
 

@@ -17,8 +17,6 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kStatusTimeout = 500ms;
-
 HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_seq, uint64_t block,
                                        ByteSpan content) {
   HashBlocksRequest request;
@@ -62,7 +60,7 @@ Task<Status> CheckDevicesAreReadable(ReplicaCore& core, std::vector<Member> peer
     GetStatusRequest request;
     request.replica_ids.emplace(1, peer.replica_id);
     const Result<GetStatusReply> reply =
-        co_await core.context.GetPeers().Call(peer.store, std::move(request), kStatusTimeout);
+        co_await core.context.GetPeers().Call(peer.store, std::move(request), kPeerStatusTimeout);
     if (!reply) co_return std::unexpected(reply.error());
     if (!reply->device_fault.empty()) {
       co_return MakeError(ErrorCode::kUnavailable, "the store at {} may have an intact copy: {}",
@@ -193,7 +191,7 @@ Task<bool> DamagedBlockCopy::CanDeferBlocks() {
     if (member.role != MemberRole::kLearner || member.replica_id == core_.GetReplicaId()) {
       co_return false;
     }
-    const bool is_empty = co_await IsEmptyOrSuspect(member);
+    const bool is_empty = co_await core_.IsPeerEmptyOrSuspect(member);
     if (!is_empty) co_return false;
   }
   co_return true;
@@ -312,19 +310,7 @@ Task<Result<std::vector<BlockRange>>> DamagedBlockCopy::FindChangedBlocks(
 Task<bool> DamagedBlockCopy::HasNoCopy(Member peer, ErrorCode code) {
   if (code == ErrorCode::kNotFound) co_return true;
   if (record_.base.seq != 0) co_return false;
-  co_return co_await IsEmptyOrSuspect(std::move(peer));
-}
-
-Task<bool> DamagedBlockCopy::IsEmptyOrSuspect(Member peer) {
-  GetStatusRequest request;
-  request.replica_ids.emplace(1, peer.replica_id);
-  const Result<GetStatusReply> reply =
-      co_await core_.context.GetPeers().Call(peer.store, std::move(request), kStatusTimeout);
-  if (!reply) co_return false;
-  co_return std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
-    return replica.state == ReplicaState::kSuspect ||
-           (replica.state == ReplicaState::kResyncing && replica.last_position.seq == 0);
-  });
+  co_return co_await core_.IsPeerEmptyOrSuspect(std::move(peer));
 }
 
 }  // namespace walbd

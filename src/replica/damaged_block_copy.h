@@ -53,7 +53,6 @@ class DamagedBlockCopy {
   // Returns the blocks of `ranges` that the source may have changed since the base.
   Task<Result<std::vector<BlockRange>>> FindChangedBlocks(std::vector<BlockRange> ranges);
   Task<bool> HasNoCopy(Member peer, ErrorCode code);
-  Task<bool> IsEmptyOrSuspect(Member peer);
 
   ReplicaCore& core_;
   CopySession& session_;

@@ -129,10 +129,10 @@ Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksR
 
 Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
   if (request.snapshot_id != 0) {
-    ReadSnapshotRequest snapshot_request{{.ranges = std::move(request.ranges)},
-                                         request.snapshot_id};
+    ReadSnapshotRequest snapshot_request{{.ranges = request.ranges}, request.snapshot_id};
     const Result<ReadBlocksReply> read = co_await snapshots_.Answer(std::move(snapshot_request));
     if (!read) co_return std::unexpected(read.error());
+    if (request.is_disputed) snapshots_.AddDisputedBlocks(request.snapshot_id, request.ranges);
     // A snapshot has the same content at every seq.
     co_return HashBlocksReply{.commit_seq = request.min_commit_seq,
                               .hashes = HashBlocks(read->data)};

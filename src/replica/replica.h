@@ -92,6 +92,10 @@ class Replica : private ReplicaLog::Observer {
   void OnDurable() override;
   void OnAdmissionReady() override;
   void OnBlockDamaged(uint64_t block) override { repairer_.AddBlock(block); }
+  void OnSnapshotBlocksUnreadable(uint64_t snapshot_id,
+                                  std::span<const BlockRange> ranges) override {
+    snapshot_keeper_.FetchUnreadableBlocks(snapshot_id, ranges);
+  }
 
   void OnFollow(const ReplyAddress& writer, const FollowRequest& request);
   // Makes the replica's content the volume's, under the layout that it has just adopted.

@@ -114,4 +114,16 @@ Task<Result<ReadBlocksReply>> ReplicaCore::ReadFromPeer(Member source,
   co_return reply;
 }
 
+Task<bool> ReplicaCore::IsPeerEmptyOrSuspect(Member peer) {
+  GetStatusRequest request;
+  request.replica_ids.emplace(1, peer.replica_id);
+  const Result<GetStatusReply> reply =
+      co_await context.GetPeers().Call(peer.store, std::move(request), kPeerStatusTimeout);
+  if (!reply) co_return false;
+  co_return std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
+    return replica.state == ReplicaState::kSuspect ||
+           (replica.state == ReplicaState::kResyncing && replica.last_position.seq == 0);
+  });
+}
+
 }  // namespace walbd

@@ -13,6 +13,7 @@
 namespace walbd {
 
 inline constexpr Duration kPeerTimeout = 3s;
+inline constexpr Duration kPeerStatusTimeout = 500ms;
 
 // The state that the parts of one replica share.
 struct ReplicaCore {
@@ -60,6 +61,8 @@ struct ReplicaCore {
   Task<Result<ReadBlocksReply>> ReadFromPeer(Member source, std::vector<BlockRange> ranges,
                                              uint64_t min_commit_seq,
                                              ReadPriority priority = ReadPriority::kForeground);
+  // Whether the store of `peer` answers, and has no trusted block of that replica.
+  Task<bool> IsPeerEmptyOrSuspect(Member peer);
 
   StoreContext& context;
   EventLoop& loop;

@@ -37,6 +37,9 @@ struct ResyncRecord {
   // The copy has ended, and SnapshotSet::StartImport has followed it.
   bool is_importing_snapshots = false;
   uint64_t imported_snapshot_seq = 0;  // The end of the log at a restart during such an import.
+  // A committed position. No copied block is newer than both it and the stable seq of the log, so
+  // the resync ends only when the log has reached it. Needs kFeatureFormatVersion.
+  LogPosition newest_position;
 
   // Keeps the work below the cursor across a restart of the log, which ends at `last_seq`.
   void RecordCopiedRange(uint64_t last_seq);
@@ -45,6 +48,10 @@ struct ResyncRecord {
   uint64_t GetProvenSeq() const { return base.epoch == 0 ? 0 : base.seq; }
   // What the replica has preserved for the markers up to this seq is correct.
   uint64_t GetTrustedSnapshotSeq() const { return std::max(GetProvenSeq(), imported_snapshot_seq); }
+  // Whether the blocks are those of a proven log: the copy has not started, or has ended.
+  bool HasOnlyLoggedBlocks() const {
+    return is_importing_snapshots || (base.epoch != 0 && start_seq == base.seq);
+  }
   bool IsBaseUnproven() const { return GetProvenSeq() < base.seq; }
 
   static void VisitFields(auto& self, auto& visit) {
@@ -54,6 +61,7 @@ struct ResyncRecord {
     visit(75, self.copied_ranges);
     visit(80, self.is_importing_snapshots);
     visit(81, self.imported_snapshot_seq);
+    visit(82, self.newest_position);
   }
 };
 
@@ -88,6 +96,8 @@ struct ReplicaMetadata {
   bool has_doubtful_marks = false;
   // It was created at kFeatureFormatVersion, or HoleAuditor has finished.
   bool has_audited_holes = false;
+  // A snapshot has damaged or disputed blocks. A restart reads the snapshots to find them again.
+  bool has_damaged_snapshots = false;
   // Its writer has shown that the whole store is an old copy, and the other shards may not have
   // marked their replicas durably yet. A store that starts with it marks all replicas again.
   bool has_pending_rollback = false;
@@ -107,6 +117,7 @@ struct ReplicaMetadata {
     visit(120, self.damage);
     visit(50, self.has_doubtful_marks);
     visit(51, self.has_audited_holes);
+    visit(82, self.has_damaged_snapshots);
     visit(65, self.has_pending_rollback);
   }
 };

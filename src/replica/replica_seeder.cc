@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 namespace {
@@ -62,6 +63,8 @@ Task<> ReplicaSeeder::Seed(uint64_t suspect_id, CreateReplicaRequest request, Re
                            .promised_epoch = suspect->second->GetCore().metadata.promised_epoch,
                            .resync = ResyncRecord{.start_seq = log.GetCommitSeq()},
                            .seeded_replica_id = request.replica_id};
+  // The resync compares every block, and imports every snapshot.
+  metadata.has_audited_holes = context_.GetStore().GetFormatVersion() >= kFeatureFormatVersion;
   // In this order, a crash leaves a replica that is suspect under one id or the other.
   if (log.GetCommitSeq() < log.GetLastPosition().seq) log.Truncate(log.GetCommitSeq());
   log.SetMetadata(Encode(metadata));

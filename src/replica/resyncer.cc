@@ -81,6 +81,7 @@ void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
 Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
   // An older entry that was flushed later would overwrite a copy.
   co_await core_.FlushLog();
+  if (GetRecord().HasOnlyLoggedBlocks()) co_await core_.log.GetSnapshots().PrepareResync();
   if (std::exchange(GetRecord().is_importing_snapshots, false))
     GetRecord().imported_snapshot_seq = core_.log.GetLastPosition().seq;
   if (core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {
@@ -125,7 +126,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
     BlockCopy copy(core_, repairer_, source, GetRecord(), progress_, *quorum_);
     const Result<LogPosition> result = co_await copy.Run(has_lacked_space);
     if (result) {
-      end_position = *result;
+      end_position = std::max(*result, GetRecord().newest_position);
       break;
     }
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);

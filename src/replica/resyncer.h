@@ -17,8 +17,10 @@ namespace walbd {
 //
 //   1. Mark the replica, with the end of its log as the base, and flush that log.
 //   2. Restart the log at a committed seq of the source, and follow it from there.
-//   3. Copy the blocks that changed between the base and that seq.
-//   4. When the log has reached the newest copy, journal the end of the resync.
+//   3. Copy the blocks that changed between the base and that seq. The replica's snapshots
+//      preserve what that overwrites.
+//   4. When the log has reached the newest copy, import the other snapshots, and journal the end of
+//   the resync.
 //
 // If the log falls behind again, steps 1 to 3 repeat. Blocks that are already copied are then
 // copied again only if they changed after the end of that log.

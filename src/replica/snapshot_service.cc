@@ -43,9 +43,11 @@ Task<Result<ListSnapshotsReply>> SnapshotService::Answer(ListSnapshotsRequest re
   // The reservation of a snapshot starts with the flush of its marker.
   if (snapshots_.HasUnflushedMarker()) core_.log.Flush([] {});
   const VolumeLayout& layout = core_.metadata.layout;
-  co_return ListSnapshotsReply{
-      keeper_.ListSnapshots(), layout.generation, layout.settings.snapshots,
-      request.checks_space && snapshots_.CheckReservation(), core_.metadata.has_audited_holes};
+  SnapshotList list = keeper_.ListSnapshots();
+  std::erase_if(list.snapshots, [](const SnapshotInfo& snapshot) { return snapshot.is_covered; });
+  co_return ListSnapshotsReply{std::move(list), layout.generation, layout.settings.snapshots,
+                               request.checks_space && snapshots_.CheckReservation(),
+                               core_.metadata.has_audited_holes};
 }
 
 Task<Result<ListBlocksReply>> SnapshotService::ListBlocks(uint64_t snapshot_id,
@@ -124,10 +126,13 @@ Task<Result<ReadBlocksReply>> SnapshotService::Answer(ReadSnapshotRequest reques
   const uint64_t cost = std::max(CountBlocks(request.ranges), kMinReadCost);
   const bool takes_turn = request.priority == ReadPriority::kForeground;
   if (takes_turn) co_await AcquireReadTurn(cost);
+  const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
   Result<BlockData> data = co_await keeper_.ReadBlocks(request.snapshot_id, request.ranges);
   if (takes_turn) ReleaseReadTurn(cost);
   if (!data) co_return std::unexpected(data.error());
-  co_return ReadBlocksReply{.data = std::move(*data)};
+  const bool has_read_error = !data->damaged_indexes.empty() &&
+                              core_.context.GetStore().GetReadErrorCount() != read_error_count;
+  co_return ReadBlocksReply{.data = std::move(*data), .has_read_error = has_read_error};
 }
 
 }  // namespace walbd

@@ -20,6 +20,9 @@ class SnapshotService {
   Task<Result<ListBlocksReply>> Answer(ListSnapshotChangesRequest request);
   Task<Result<ListBlocksReply>> Answer(ListSnapshotBlocksRequest request);
   Task<Result<ReadBlocksReply>> Answer(ReadSnapshotRequest request);
+  void AddDisputedBlocks(uint64_t snapshot_id, std::span<const BlockRange> ranges) {
+    keeper_.AddDisputedBlocks(snapshot_id, ranges);
+  }
 
  private:
   // Resumes when the earlier reads leave room for `cost`, which the caller later releases.

@@ -172,6 +172,7 @@ void FlushRound::SelectCopies(ReplicaFlush& flush) {
   for (auto& requests = replica.copy_requests; !requests.empty(); requests.pop_front()) {
     BlockCopyRequest& request = requests.front();
     if (request.copier->is_destroyed) continue;
+    if (!request.is_preserved && replica.snapshots && replica.snapshots->FindResyncDelta()) break;
     if (std::max(replica.base.flushed_seq, flush.flush_through_seq) < request.copier->base_seq ||
         !core_.region.CanMapExtents(replica.extents, request.GetWrittenRanges())) {
       break;

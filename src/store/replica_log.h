@@ -43,6 +43,10 @@ class ReplicaLog {
     virtual void OnAdmissionReady() = 0;
     // The newest committed version of `block` was found damaged outside Read.
     virtual void OnBlockDamaged(uint64_t block) = 0;
+    // The flusher cannot read blocks of a snapshot that it is about to overwrite. It repeats the
+    // call until it can, SnapshotSet::SupplyBlocks has them, or a timeout expires.
+    virtual void OnSnapshotBlocksUnreadable(uint64_t /*snapshot_id*/,
+                                            std::span<const BlockRange> /*ranges*/) {}
   };
 
   // Writes committed blocks from a peer straight to the block region, beneath the log. A block is

@@ -66,6 +66,7 @@ struct BlockCopyRequest {
   BlockData data;
   Callback<> done;
   bool is_doubtful = false;
+  bool is_preserved = false;  // The delta of SnapshotState::FindResyncDelta has its blocks.
 
   // The ranges whose extents have to be mapped.
   std::span<const BlockRange> GetWrittenRanges() const {

@@ -30,18 +30,14 @@ Task<Status> SnapshotAccess::SubmitEdit(SnapshotEditFunction apply) {
   co_return status;
 }
 
-std::unexpected<Error> SnapshotAccess::HandleIndexError(const DeltaPointer& delta, Error error) {
-  if (error.code == ErrorCode::kCorruption && replica_.snapshots->Contains(delta)) {
+Task<> SnapshotAccess::RunLoad(DeltaPointer delta) {
+  loading_deltas_.push_back(delta);
+  const Status loaded = co_await LoadSnapshotIndex(core_, delta);
+  if (!loaded && loaded.error().code == ErrorCode::kCorruption &&
+      replica_.snapshots->Contains(delta)) {
     QueueEdit({[delta](SnapshotEditor& editor) { return ApplyIndexLoss(editor, delta); },
                [](const Status&) {}});
   }
-  return std::unexpected(Error{ErrorCode::kUnavailable, std::move(error.message)});
-}
-
-Task<> SnapshotAccess::RunLoad(DeltaPointer delta) {
-  loading_deltas_.push_back(delta);
-  Status loaded = co_await LoadSnapshotIndex(core_, delta);
-  if (!loaded) HandleIndexError(delta, std::move(loaded.error()));
   std::erase(loading_deltas_, delta);
   loaded_.NotifyAll();
 }
@@ -64,10 +60,7 @@ Task<Status> SnapshotAccess::LoadIndexes(DeltaList deltas) {
 Task<Result<std::vector<PreservedBlock>>> SnapshotAccess::ReadPages(DeltaPointer delta,
                                                                     uint64_t first_page,
                                                                     uint64_t end_page) {
-  Result<std::vector<PreservedBlock>> entries =
-      co_await ReadIndexPages(core_, delta, first_page, end_page);
-  if (!entries) co_return HandleIndexError(delta, std::move(entries.error()));
-  co_return entries;
+  return ReadIndexPages(core_, std::move(delta), first_page, end_page);
 }
 
 }  // namespace walbd

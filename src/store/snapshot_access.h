@@ -31,7 +31,7 @@ class SnapshotAccess {
   Task<Status> SubmitEdit(SnapshotEditFunction apply);
 
   // The loads continue if the task is destroyed, so that a caller with a timeout makes progress.
-  // These two report a lost index to the flusher, and fail with kUnavailable.
+  // These two fail with kUnavailable. The flusher drops an index that a load finds damaged.
   Task<Status> LoadIndexes(DeltaList deltas);
   Task<Result<std::vector<PreservedBlock>>> ReadPages(DeltaPointer delta, uint64_t first_page,
                                                       uint64_t end_page);
@@ -39,7 +39,6 @@ class SnapshotAccess {
  private:
   Task<> RunLoad(DeltaPointer delta);
   void QueueEdit(SnapshotEdit edit);
-  std::unexpected<Error> HandleIndexError(const DeltaPointer& delta, Error error);
 
   StoreCore& core_;
   Flusher& flusher_;

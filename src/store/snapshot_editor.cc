@@ -24,10 +24,19 @@ void SnapshotEditor::InsertDelta(const DeltaHeader& header) {
                    .snapshot_id = header.snapshot_id,
                    .generation = header.generation,
                    .is_complete = header.is_complete,
-                   .live_extent_count = replica_.extents.GetCount()};
+                   .live_extent_count = replica_.extents.GetCount(),
+                   .is_covered = header.is_covered};
   delta->index = std::make_unique<SnapshotIndex>();
   RecordChange(*delta);
   state_.deltas[header.key] = std::move(delta);
+}
+
+void SnapshotEditor::InsertEmptySnapshot(DeltaHeader header) {
+  header.is_complete = false;
+  header.is_covered = true;
+  InsertDelta(header);
+  if (header.generation > state_.last_marker.generation)
+    state_.last_marker = {GetDeltaSeq(header.key), header.generation};
 }
 
 void SnapshotEditor::RemoveDelta(DeltaKey key) {
@@ -56,9 +65,9 @@ void SnapshotEditor::AddMarker(const LogEntry& marker) {
   }
   core_.loop.CountEvent("store.snapshot_created");
   state_.last_marker = {marker.position.seq, marker.generation};
-  InsertDelta({.key = MakeMarkerKey(marker.position.seq),
-               .snapshot_id = GetSnapshotId(marker),
-               .generation = marker.generation});
+  const DeltaHeader header{MakeMarkerKey(marker.position.seq), GetSnapshotId(marker),
+                           marker.generation};
+  state_.FindResyncDelta() ? InsertEmptySnapshot(header) : InsertDelta(header);
 }
 
 void SnapshotEditor::AddBoundary() {
@@ -72,11 +81,17 @@ void SnapshotEditor::MarkIncomplete(DeltaKey key) {
   if (!head) return;
   head->header.is_complete = false;
   RecordChange(*head);
-  if (head == state_.deltas.rbegin()->second) AddBoundary();
+  // The import of a covered snapshot may also have to add blocks to the one that covers it.
+  if (std::exchange(head->header.is_covered, false)) MarkIncomplete(head->header.key - 1);
+  // The resync's delta can no longer tell which blocks the region has unchanged.
+  const bool ends_resync_delta = head == state_.FindGroupHead(state_.resync_base_key);
+  if (ends_resync_delta) state_.resync_base_key = 0;
+  if (ends_resync_delta || head == state_.deltas.rbegin()->second) AddBoundary();
 }
 
 void SnapshotEditor::MarkComplete(const DeltaPointer& delta) {
   delta->header.is_complete = true;
+  delta->header.is_covered = false;
   RecordChange(*delta);
 }
 
@@ -97,17 +112,49 @@ void SnapshotEditor::DropDamagedDelta(const DeltaPointer& delta) {
   core_.loop.CountEvent("store.snapshot_index_damaged");
   spdlog::error("replica {:016x} has lost the index of the blocks that it preserved after seq {}",
                 replica_.id, delta->GetSeq());
+  const bool is_covered = delta->header.is_covered;
   InsertDelta(delta->header);
-  MarkIncomplete(delta->header.key);
+  // Only its own import has used the entries of a covered delta.
+  if (is_covered) {
+    ++state_.loss_count;
+  } else {
+    MarkIncomplete(delta->header.key);
+  }
+}
+
+void SnapshotEditor::DropLostIndexes(uint64_t snapshot_id) {
+  DeltaList lost_deltas;
+  for (const auto& [key, delta] : state_.deltas) {
+    if (delta->index_fault && state_.FindGroupHead(key) == state_.FindSnapshot(snapshot_id))
+      lost_deltas.push_back(delta);
+  }
+  for (const DeltaPointer& delta : lost_deltas) DropDamagedDelta(delta);
+}
+
+void SnapshotEditor::PrepareResync() {
+  if (state_.resync_base_key == 0 && !state_.deltas.empty())
+    state_.resync_base_key = state_.deltas.rbegin()->first;
+}
+
+void SnapshotEditor::AddMissingSnapshot(const SnapshotInfo& snapshot) {
+  const DeltaKey key = MakeMarkerKey(snapshot.marker.seq);
+  if (snapshot.marker.seq > state_.preserved_seq || state_.FindSnapshot(snapshot.id) ||
+      state_.deltas.contains(key) || state_.resync_base_key != 0 ||
+      state_.CountSnapshots() >= kMaxStoredSnapshots) {
+    return;
+  }
+  InsertEmptySnapshot({key, snapshot.id, snapshot.marker.generation});
+  AddBoundary();
 }
 
 void SnapshotEditor::DeleteSnapshot(uint64_t snapshot_id) {
   const DeltaPointer delta = state_.FindSnapshot(snapshot_id);
   if (!delta) return;
   delta->header.snapshot_id = 0;
+  const bool was_covered = std::exchange(delta->header.is_covered, false);
   RecordChange(*delta);
   // Its group joins that of the previous snapshot.
-  if (!delta->header.is_complete) MarkIncomplete(delta->header.key);
+  if (!delta->header.is_complete && !was_covered) MarkIncomplete(delta->header.key);
   while (!state_.deltas.empty() && !state_.deltas.begin()->second->HasSnapshot())
     RemoveDelta(state_.deltas.begin()->first);
 }
@@ -117,8 +164,11 @@ void SnapshotEditor::StartImport(uint64_t trusted_seq, const SnapshotList& sourc
   const auto is_listed = [&source_list](uint64_t snapshot_id) {
     return std::ranges::count(source_list.snapshots, snapshot_id, &SnapshotInfo::id) > 0;
   };
+  const DeltaKey base_key = std::exchange(state_.resync_base_key, 0);
+  const bool has_preserved_all = base_key != 0 && GetDeltaSeq(base_key) <= trusted_seq;
+  const DeltaKey last_kept_key = has_preserved_all ? base_key : MakeMarkerKey(trusted_seq);
   // A marker that the source does not list may be newer than its list.
-  while (!state_.deltas.empty() && state_.deltas.rbegin()->first > MakeMarkerKey(trusted_seq)) {
+  while (!state_.deltas.empty() && state_.deltas.rbegin()->first > last_kept_key) {
     const DeltaHeader header = state_.deltas.rbegin()->second->header;
     if (header.snapshot_id != 0 && !is_listed(header.snapshot_id)) headers.push_back(header);
     RemoveDelta(header.key);
@@ -128,20 +178,17 @@ void SnapshotEditor::StartImport(uint64_t trusted_seq, const SnapshotList& sourc
     if (seq > trusted_seq && seq <= state_.preserved_seq && !state_.FindSnapshot(snapshot.id))
       headers.push_back({MakeMarkerKey(seq), snapshot.id, snapshot.marker.generation});
   }
-  MarkIncomplete(MakeMarkerKey(trusted_seq));
+  ++state_.loss_count;
+  if (!has_preserved_all) MarkIncomplete(last_kept_key);
   MarkerPosition& last_marker = state_.last_marker;
-  const auto count_marker = [&last_marker](MarkerPosition marker) {
-    if (marker.generation > last_marker.generation) last_marker = marker;
-  };
   // The last marker may be from a log that a forced recovery has replaced.
   if (last_marker.seq > trusted_seq && last_marker.generation >= source_list.last_marker.generation)
     last_marker = {};
-  if (source_list.last_marker.seq <= state_.preserved_seq) count_marker(source_list.last_marker);
-  for (DeltaHeader& header : headers) {
-    header.is_complete = false;
-    InsertDelta(header);
-    count_marker({GetDeltaSeq(header.key), header.generation});
+  if (source_list.last_marker.seq <= state_.preserved_seq &&
+      source_list.last_marker.generation > last_marker.generation) {
+    last_marker = source_list.last_marker;
   }
+  for (const DeltaHeader& header : headers) InsertEmptySnapshot(header);
   AddBoundary();
 }
 
@@ -163,41 +210,71 @@ std::optional<std::vector<uint32_t>> SnapshotEditor::AllocateExtents(const Snaps
   return std::nullopt;
 }
 
-Task<Buffer> SnapshotEditor::ReadSources(std::span<BlockSource> sources) {
-  std::vector<BlockSource*> slot_sources;
+Task<Roaring> SnapshotEditor::ReadSources(std::span<const BlockSource> sources, Buffer& payload) {
+  std::vector<const BlockSource*> slot_sources;
   std::vector<PreservedBlock> blocks;
-  for (BlockSource& source : sources | std::views::filter(NeedsSlot)) {
+  for (const BlockSource& source : sources | std::views::filter(NeedsSlot)) {
     slot_sources.push_back(&source);
     blocks.push_back(source.entry);
   }
-  const Buffer payload = Buffer::Allocate(blocks.size() * kBlockSize);
-  for (ReadRetrier retrier(core_);;) {
-    const bool are_readable = co_await ReadPreservedBlocks(core_, blocks, payload);
-    if (are_readable) break;
-    const bool may_retry = co_await retrier.WaitForRetry();
-    if (!may_retry) break;
-    // Only a block whose checksum the read has replaced is read again.
+  payload = Buffer::Allocate(blocks.size() * kBlockSize);
+  Roaring unreadable = co_await ReadPreservedBlocks(core_, blocks, payload);
+  for (size_t index = 0; index < blocks.size(); ++index)
+    std::ranges::copy(slot_sources[index]->content.span(), payload.data() + index * kBlockSize);
+  co_return unreadable;
+}
+
+Task<> SnapshotEditor::RecoverSources(const SnapshotDelta& delta, std::span<BlockSource> sources,
+                                      Roaring unreadable) {
+  for (ReadRetrier retrier(core_, replica_, delta); !unreadable.isEmpty();) {
+    const bool may_retry = co_await retrier.WaitForRetry(unreadable);
+    std::vector<BlockSource*> retried_sources;
+    std::vector<PreservedBlock> blocks;
+    for (BlockSource& source : sources) {
+      const uint32_t block = source.entry.block;
+      if (!unreadable.contains(block)) continue;
+      if (const auto supplied = state_.supplied_blocks.find(block);
+          supplied != state_.supplied_blocks.end()) {
+        source = supplied->second;
+      } else if (may_retry) {
+        retried_sources.push_back(&source);
+        blocks.push_back(source.entry);
+      } else {
+        source = {{block, core_.superblock.GetUnknownChecksum()}};
+      }
+    }
+    const Buffer payload = Buffer::Allocate(blocks.size() * kBlockSize);
+    unreadable = co_await ReadPreservedBlocks(core_, blocks, payload);
     for (size_t index = 0; index < blocks.size(); ++index) {
-      const uint32_t checksum = slot_sources[index]->entry.checksum;
-      if (std::exchange(blocks[index].checksum, checksum) == checksum)
-        blocks[index].extent = kNoDataExtent;
+      if (unreadable.contains(blocks[index].block)) continue;
+      *retried_sources[index] = {{blocks[index].block, blocks[index].checksum},
+                                 payload.Slice(index * kBlockSize, kBlockSize)};
     }
   }
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    std::ranges::copy(slot_sources[index]->content.span(), payload.data() + index * kBlockSize);
-    slot_sources[index]->entry.checksum = blocks[index].checksum;
-  }
-  co_return payload;
 }
 
 Task<bool> SnapshotEditor::CopyBlocks(DeltaPointer delta, std::vector<BlockSource> sources,
                                       Purpose purpose) {
   if (sources.empty()) co_return true;
+  Buffer payload;
+  while (true) {
+    Roaring unreadable = co_await ReadSources(sources, payload);
+    if (unreadable.isEmpty()) break;
+    if (purpose == Purpose::kMerge) co_return false;
+    // The next pass takes every block from memory.
+    size_t payload_offset = 0;
+    for (BlockSource& source : sources | std::views::filter(NeedsSlot)) {
+      const PreservedBlock entry = source.entry;
+      if (!unreadable.contains(entry.block))
+        source = {{entry.block, entry.checksum}, payload.Slice(payload_offset, kBlockSize)};
+      payload_offset += kBlockSize;
+    }
+    co_await RecoverSources(*delta, sources, std::move(unreadable));
+  }
   const std::optional<std::vector<uint32_t>> allocated =
       AllocateExtents(*delta, sources.size(), std::ranges::count_if(sources, NeedsSlot), purpose);
   if (!allocated) co_return false;
   std::span<const uint32_t> extents = *allocated;
-  const Buffer payload = co_await ReadSources(sources);
   DeltaHeader& header = delta->header;
   std::vector<PreservedBlock> entries;
   OperationCounter writes;
@@ -268,11 +345,14 @@ Task<> SnapshotEditor::WriteIndexes(size_t min_entry_count) {
 
 Task<std::optional<SnapshotCheckpoint>> SnapshotEditor::Finish() {
   co_await WriteIndexes();
-  if (changes_.empty() && removed_keys_.empty() && state_.last_marker == initial_marker_)
+  if (changes_.empty() && removed_keys_.empty() && state_.last_marker == initial_marker_ &&
+      state_.resync_base_key == initial_resync_base_key_) {
     co_return std::nullopt;
+  }
   SnapshotCheckpoint checkpoint{.preserved_seq = state_.preserved_seq,
                                 .last_marker = state_.last_marker,
-                                .removed_keys = std::move(removed_keys_)};
+                                .removed_keys = std::move(removed_keys_),
+                                .resync_base_key = state_.resync_base_key};
   for (auto& [key, change] : changes_) {
     change.checkpoint.header = state_.deltas.at(key)->header;
     checkpoint.deltas.push_back(std::move(change.checkpoint));

@@ -11,12 +11,6 @@
 
 namespace walbd {
 
-// A block to add to a delta. Its data is `content`, or else at the location in `entry`.
-struct BlockSource {
-  PreservedBlock entry;
-  Buffer content;
-};
-
 // Changes the deltas of one replica before a flush round, and collects the changes for the
 // checkpoint that follows. It keeps the invariants of snapshot_state.h.
 class SnapshotEditor {
@@ -43,15 +37,19 @@ class SnapshotEditor {
   void DropUnloggedDeltas();
   // The index of `delta` is lost.
   void DropDamagedDelta(const DeltaPointer& delta);
-  // See SnapshotSet for these three.
+  // See SnapshotSet for these six.
   void DeleteSnapshot(uint64_t snapshot_id);
+  void PrepareResync();
+  void AddMissingSnapshot(const SnapshotInfo& snapshot);
+  void DropLostIndexes(uint64_t snapshot_id);
   void StartImport(uint64_t trusted_seq, const SnapshotList& source_list);
   void MarkComplete(const DeltaPointer& delta);
 
   // These two need the index of `delta`. They return false, and change nothing, if space is
   // lacking.
 
-  // Copies `sources` to the open extent of `delta`. A damaged block keeps its checksum.
+  // Copies `sources` to the open extent of `delta`. A damaged block keeps its checksum. For
+  // Purpose::kMerge it also returns false if a block is unreadable, and otherwise uses ReadRetrier.
   Task<bool> CopyBlocks(DeltaPointer delta, std::vector<BlockSource> sources, Purpose purpose);
   // Makes `extent`, which has the data of `entries`, one of `delta`. Its owner must then drop it.
   bool AdoptExtent(const DeltaPointer& delta, uint32_t extent,
@@ -74,12 +72,17 @@ class SnapshotEditor {
   ChangedDelta& RecordChange(const SnapshotDelta& delta) { return changes_[delta.header.key]; }
   // Replaces any delta with the key of `header` by an empty one.
   void InsertDelta(const DeltaHeader& header);
+  // Inserts the snapshot of `header` as incomplete and covered.
+  void InsertEmptySnapshot(DeltaHeader header);
   // Returns the extents for `entry_count` more entries and `slot_count` more blocks, data first.
   std::optional<std::vector<uint32_t>> AllocateExtents(const SnapshotDelta& delta,
                                                        uint64_t entry_count, uint64_t slot_count,
                                                        Purpose purpose);
-  // Returns the data of `sources` that have any, and updates the checksums of unreadable ones.
-  Task<Buffer> ReadSources(std::span<BlockSource> sources);
+  // Sets `payload` to the data of `sources` that have any. Returns the unreadable blocks.
+  Task<Roaring> ReadSources(std::span<const BlockSource> sources, Buffer& payload);
+  // Replaces the `unreadable` blocks of `sources` by their content, or else by damaged blocks.
+  Task<> RecoverSources(const SnapshotDelta& delta, std::span<BlockSource> sources,
+                        Roaring unreadable);
   void AddDataExtent(SnapshotDelta& delta, uint32_t extent);
   void AddEntries(SnapshotDelta& delta, std::span<const PreservedBlock> entries,
                   std::span<const uint32_t> index_extents);
@@ -91,6 +94,7 @@ class SnapshotEditor {
   std::map<DeltaKey, ChangedDelta> changes_;
   std::vector<DeltaKey> removed_keys_;
   const MarkerPosition initial_marker_ = state_.last_marker;
+  const DeltaKey initial_resync_base_key_ = state_.resync_base_key;
 };
 
 }  // namespace walbd

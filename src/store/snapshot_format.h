@@ -43,12 +43,16 @@ struct DeltaHeader {
   uint32_t index_checksum = 0;           // The CRC32C of all entries.
   uint32_t open_extent = kNoDataExtent;  // The data extent that takes the next blocks.
   uint32_t next_slot = 0;
+  // The snapshot is incomplete, but no older one depends on it: the group of the previous complete
+  // snapshot has every block that this delta lacks.
+  bool is_covered = false;
 
   bool operator==(const DeltaHeader&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.key, self.snapshot_id, self.generation, self.is_complete, self.live_extent_count,
           self.entry_count, self.index_checksum, self.open_extent, self.next_slot);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(82, self.is_covered); }
 };
 
 struct DeltaCheckpoint {
@@ -70,11 +74,13 @@ struct SnapshotCheckpoint {
   MarkerPosition last_marker;
   std::vector<DeltaKey> removed_keys;  // Applied first.
   std::vector<DeltaCheckpoint> deltas;
+  DeltaKey resync_base_key = 0;  // See SnapshotState. It needs kIdentityFormatVersion.
 
   bool operator==(const SnapshotCheckpoint&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.preserved_seq, self.last_marker, self.removed_keys, self.deltas);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(82, self.resync_base_key); }
 };
 
 }  // namespace walbd

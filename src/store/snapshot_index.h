@@ -29,9 +29,8 @@ class SnapshotIndex {
 
   // Returns the page with the last entry for `block`, which is in GetBlocks.
   uint64_t FindPage(uint32_t block);
-  bool IsLastPageOf(uint32_t block, uint64_t page) {
-    return !has_replaced_entries_ || FindPage(block) == page;
-  }
+  // Whether a block has more than one entry.
+  bool HasReplacedEntries() const { return has_replaced_entries_; }
   // `page` is a stored page.
   bool IsPageIntact(uint64_t page, ByteSpan bytes) const;
 

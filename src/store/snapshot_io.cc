@@ -1,20 +1,20 @@
 #include "store/snapshot_io.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "base/checksum.h"
 #include "io/concurrency.h"
+#include "protocol/block_ranges.h"
 
 namespace walbd {
 namespace {
 
 constexpr uint64_t kLoadedPagesPerRead = 127;  // It divides kExtentBlocks.
 constexpr size_t kMaxConcurrentChecksumLoads = 32;
-constexpr uint32_t kMaxPreservationRetries = 12;
-constexpr Duration kPreservationRetryDelay = 5ms;
-// An index that stays unreadable for this long, on a device that reads other blocks, is lost.
-constexpr Duration kUnreadableIndexTimeout = 30s;
+constexpr Duration kUnreadableBlockTimeout = 30s;
 
 uint64_t GetIndexPageOffset(const StoreCore& core, const SnapshotDelta& delta, uint64_t page) {
   return core.superblock.GetExtentOffset(delta.index_extents.at(page / kExtentBlocks)) +
@@ -23,9 +23,10 @@ uint64_t GetIndexPageOffset(const StoreCore& core, const SnapshotDelta& delta, u
 
 uint64_t GetExtentEndPage(uint64_t page) { return RoundUp(page + 1, kExtentBlocks); }
 
-std::unexpected<Error> MakeIndexError(ErrorCode code, const SnapshotDelta& delta) {
+std::unexpected<Error> MakeIndexError(ErrorCode code, const SnapshotDelta& delta,
+                                      std::string_view state) {
   return MakeError(code, "the index of the blocks that were preserved after seq {} is {}",
-                   delta.GetSeq(), code == ErrorCode::kCorruption ? "damaged" : "unreadable");
+                   delta.GetSeq(), state);
 }
 
 // Appends the entries of pages that are in one extent.
@@ -36,12 +37,10 @@ Task<Status> ReadStoredPages(StoreCore& core, SnapshotDelta& delta, uint64_t fir
       co_await core.device.ReadAndWait(GetIndexPageOffset(core, delta, first_page), bytes);
   if (!is_readable) {
     const bool is_device_readable = co_await core.device.IsSuperblockReadable();
-    const TimePoint now = core.loop.GetTime();
-    const TimePoint start_time = is_device_readable ? delta.first_error_time.value_or(now) : now;
-    delta.first_error_time = is_device_readable ? std::optional(start_time) : std::nullopt;
-    co_return MakeIndexError(now - start_time >= kUnreadableIndexTimeout ? ErrorCode::kCorruption
-                                                                         : ErrorCode::kUnavailable,
-                             delta);
+    if (!is_device_readable) delta.index_fault.reset();
+    if (is_device_readable && !delta.index_fault)
+      delta.index_fault = {first_page, end_page, core.loop.GetTime()};
+    co_return MakeIndexError(ErrorCode::kUnavailable, delta, "unreadable");
   }
   const size_t entry_count = entries.size();
   entries.resize(entry_count + bytes.size() / sizeof(PreservedBlock));
@@ -89,9 +88,9 @@ Task<Status> LoadSnapshotIndex(StoreCore& core, DeltaPointer delta) {
   }
   if (delta->index) co_return Status();
   if (!is_valid || index->GetChecksum() != header.index_checksum)
-    co_return MakeIndexError(ErrorCode::kCorruption, *delta);
+    co_return MakeIndexError(ErrorCode::kCorruption, *delta, "damaged");
   delta->index = std::move(index);
-  delta->first_error_time.reset();
+  delta->index_fault.reset();
   if (page_count > 0) core.loop.CountEvent("store.snapshot_index_loaded");
   co_return Status();
 }
@@ -109,9 +108,14 @@ Task<Result<std::vector<PreservedBlock>>> ReadIndexPages(StoreCore& core, DeltaP
     for (; page < next_page; ++page) {
       const ByteSpan bytes =
           GetEntryBytes(entries).subspan((page - first_page) * kBlockSize, kBlockSize);
-      if (!index.IsPageIntact(page, bytes))
-        co_return MakeIndexError(ErrorCode::kCorruption, *delta);
+      if (index.IsPageIntact(page, bytes)) continue;
+      delta->index_fault = {page, page + 1, core.loop.GetTime(), /*is_damaged=*/true};
+      co_return MakeIndexError(ErrorCode::kUnavailable, *delta, "damaged");
     }
+  }
+  if (std::optional<IndexFault>& fault = delta->index_fault;
+      fault && first_page <= fault->first_page && fault->end_page <= end_page) {
+    fault.reset();
   }
   if (page < end_page) {
     const std::span tail = index.GetTail();
@@ -172,17 +176,32 @@ Task<bool> LoadRegionChecksums(StoreCore& core, const ReplicaRecord& replica,
   co_return are_all_loaded;
 }
 
-Task<bool> ReadRetrier::WaitForRetry() {
+ReadRetrier::ReadRetrier(StoreCore& core, ReplicaRecord& replica, const SnapshotDelta& delta)
+    : core_(core),
+      replica_(replica),
+      snapshot_id_(replica.snapshots->FindGroupHead(delta.header.key)->header.snapshot_id) {}
+
+Task<bool> ReadRetrier::WaitForRetry(const Roaring& unreadable) {
   core_.loop.CountEvent("store.snapshot_read_retry");
   const bool is_device_readable = co_await core_.device.IsSuperblockReadable();
-  failure_count_ = is_device_readable ? failure_count_ + 1 : 0;
-  if (failure_count_ > kMaxPreservationRetries) co_return false;
-  co_await Sleep(core_.loop, failure_count_ * kPreservationRetryDelay + kPreservationRetryDelay);
+  if (!is_device_readable) start_time_ = core_.loop.GetTime();
+  if (replica_.is_deleted && !replica_.is_departing) co_return false;
+  if (core_.loop.GetTime() - start_time_ >= kUnreadableBlockTimeout) {
+    spdlog::error("replica {:016x} can neither read nor fetch {} blocks of snapshot {:016x}",
+                  replica_.id, unreadable.cardinality(), snapshot_id_);
+    co_return false;
+  }
+  replica_.snapshots->awaited_snapshot_id = snapshot_id_;
+  std::vector<BlockRange> ranges;
+  for (const uint32_t block : unreadable) AppendBlock(ranges, block);
+  if (replica_.observer != nullptr && !ranges.empty())
+    replica_.observer->OnSnapshotBlocksUnreadable(snapshot_id_, ranges);
+  co_await Sleep(core_.loop, retry_delay_.TakeDelay());
   co_return true;
 }
 
-Task<bool> ReadPreservedBlocks(StoreCore& core, std::span<PreservedBlock> blocks,
-                               Buffer destination) {
+Task<Roaring> ReadPreservedBlocks(StoreCore& core, std::span<const PreservedBlock> blocks,
+                                  Buffer destination) {
   const auto unreadable_indexes = std::make_shared<std::vector<size_t>>();
   OperationCounter reads;
   for (size_t first = 0, end = 1; first < blocks.size(); first = end++) {
@@ -203,9 +222,9 @@ Task<bool> ReadPreservedBlocks(StoreCore& core, std::span<PreservedBlock> blocks
                      });
   }
   co_await reads.WaitUntilAtMost(0);
-  for (const size_t index : *unreadable_indexes)
-    blocks[index].checksum = core.superblock.GetUnknownChecksum();
-  co_return unreadable_indexes->empty();
+  Roaring unreadable;
+  for (const size_t index : *unreadable_indexes) unreadable.add(blocks[index].block);
+  co_return unreadable;
 }
 
 }  // namespace walbd

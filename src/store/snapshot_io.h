@@ -6,13 +6,15 @@
 #include <span>
 #include <vector>
 
+#include "base/backoff.h"
 #include "store/snapshot_state.h"
 #include "store/store_core.h"
 
 namespace walbd {
 
-// The errors of the index functions are kCorruption if the index is lost for good, and otherwise
-// kUnavailable. They mean nothing if `delta` has been removed meanwhile.
+// The errors of the index functions are kCorruption if no entry of the index can be trusted, and
+// otherwise kUnavailable. They mean nothing if `delta` has been removed meanwhile. The functions
+// keep `delta->index_fault` current.
 
 // Sets `delta->index` if it is null.
 Task<Status> LoadSnapshotIndex(StoreCore& core, DeltaPointer delta);
@@ -31,24 +33,29 @@ PreservedBlock LocateRegionBlock(StoreCore& core, const ReplicaRecord& replica, 
 Task<bool> LoadRegionChecksums(StoreCore& core, const ReplicaRecord& replica,
                                const Roaring& blocks);
 
-// Decides whether the flusher repeats a failed read of content that it is about to overwrite. It
-// waits for as long as the device fails every read, and otherwise for less than a second.
+// Decides whether the flusher repeats a failed read of content that it is about to overwrite, and
+// asks the replica's observer for a peer's copy, which arrives in SnapshotState::supplied_blocks.
+// The whole shard waits meanwhile, so a timeout applies unless the device fails every read.
 class ReadRetrier {
  public:
-  explicit ReadRetrier(StoreCore& core) : core_(core) {}
+  // The content is to be preserved in `delta`.
+  ReadRetrier(StoreCore& core, ReplicaRecord& replica, const SnapshotDelta& delta);
 
-  // Returns false if the content counts as damaged.
-  Task<bool> WaitForRetry();
+  // Returns false if the `unreadable` blocks that no peer has supplied count as damaged.
+  Task<bool> WaitForRetry(const Roaring& unreadable);
 
  private:
   StoreCore& core_;
-  uint32_t failure_count_ = 0;  // Since the device last failed every read.
+  ReplicaRecord& replica_;
+  const uint64_t snapshot_id_;
+  TimePoint start_time_ = core_.loop.GetTime();  // Or when the device last failed every read.
+  Backoff retry_delay_{5ms, 200ms};
 };
 
-// Reads each of `blocks` that has data to its index in `destination`, without verifying it. One
-// that is unreadable gets the unknown checksum, and the result is then false. All reads start at
-// once, and a flush round waits for them before it overwrites any block.
-Task<bool> ReadPreservedBlocks(StoreCore& core, std::span<PreservedBlock> blocks,
-                               Buffer destination);
+// Reads each of `blocks` that has data to its index in `destination`, without verifying it. Returns
+// the unreadable ones. All reads start at once, and a flush round waits for them before it
+// overwrites any block.
+Task<Roaring> ReadPreservedBlocks(StoreCore& core, std::span<const PreservedBlock> blocks,
+                                  Buffer destination);
 
 }  // namespace walbd

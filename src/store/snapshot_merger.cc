@@ -45,18 +45,20 @@ Task<Status> ApplyBlockMove(SnapshotEditor& editor, uint32_t extent,
     if (entry.HasData() && !is_owned)
       entry = {entry.block, editor.GetCore().superblock.GetUnknownChecksum()};
   }
-  const bool is_adopted = is_owned && entries.size() >= SnapshotEditor::kMinAdoptedBlocks;
-  bool has_space = false;
-  if (is_adopted) {
-    has_space = editor.AdoptExtent(merge.target, extent, entries, SnapshotEditor::Purpose::kMerge);
-  } else {
+  bool is_copied = false;
+  if (!is_owned || entries.size() < SnapshotEditor::kMinAdoptedBlocks) {
     std::vector<BlockSource> sources;
     sources.reserve(entries.size());
     for (const PreservedBlock& entry : entries) sources.push_back({entry});
-    has_space = co_await editor.CopyBlocks(merge.target, std::move(sources),
+    is_copied = co_await editor.CopyBlocks(merge.target, std::move(sources),
                                            SnapshotEditor::Purpose::kMerge);
   }
-  if (!has_space) co_return MakeError(ErrorCode::kNoSpace, "a merge needs a free extent");
+  // An extent with an unreadable block is adopted too, because the block may be intact.
+  const bool is_adopted =
+      is_owned && !is_copied &&
+      editor.AdoptExtent(merge.target, extent, entries, SnapshotEditor::Purpose::kMerge);
+  if (!is_copied && !is_adopted)
+    co_return MakeError(ErrorCode::kNoSpace, "a merge needs a free extent");
   if (is_owned) editor.RemoveExtent(merge.source, extent, !is_adopted);
   editor.GetCore().loop.CountEvent(is_adopted ? "store.snapshot_merge_adopted"
                                               : "store.snapshot_merge_copied");
@@ -72,11 +74,18 @@ Task<Status> ApplyMergeEnd(SnapshotEditor& editor) {
   co_return Status();
 }
 
-// Whether `entry`, which is in `page` of the source's index, has to move. A repair may have
-// replaced it by one in a later page.
-bool IsNeeded(const DeltaMerge& merge, const PreservedBlock& entry, uint64_t page) {
-  return !merge.target->index->GetBlocks().contains(entry.block) &&
-         merge.source->index->IsLastPageOf(entry.block, page);
+// Whether `entries[index]` has to move. `entries` are the pages of the source's index from
+// `first_page` on. A repair may have replaced it by a later entry, in the same page or another.
+bool IsNeeded(const DeltaMerge& merge, std::span<const PreservedBlock> entries, size_t index,
+              uint64_t first_page) {
+  const uint32_t block = entries[index].block;
+  if (merge.target->index->GetBlocks().contains(block)) return false;
+  SnapshotIndex& source = *merge.source->index;
+  if (!source.HasReplacedEntries()) return true;
+  const size_t page_end = std::min<size_t>(RoundUp(index + 1, kIndexPageEntries), entries.size());
+  return source.FindPage(block) == first_page + index / kIndexPageEntries &&
+         std::ranges::count(entries.subspan(index, page_end - index), block,
+                            &PreservedBlock::block) == 1;
 }
 
 }  // namespace
@@ -143,7 +152,7 @@ Task<Result<SnapshotMerger::Plan>> SnapshotMerger::BuildPlan(const DeltaMerge& m
     for (size_t index = 0; index < entries->size(); ++index) {
       const PreservedBlock& entry = (*entries)[index];
       const uint64_t page = first_page + index / kIndexPageEntries;
-      if (IsNeeded(merge, entry, page))
+      if (IsNeeded(merge, *entries, index, first_page))
         plan.try_emplace(entry.extent, PageRange{.first = page}).first->second.end = page + 1;
     }
   }
@@ -160,7 +169,7 @@ Task<Status> SnapshotMerger::MoveBlocks(const DeltaMerge& merge, uint32_t extent
     if (!entries) co_return std::unexpected(entries.error());
     for (size_t index = 0; index < entries->size(); ++index) {
       const PreservedBlock& entry = (*entries)[index];
-      if (entry.extent == extent && IsNeeded(merge, entry, first_page + index / kIndexPageEntries))
+      if (entry.extent == extent && IsNeeded(merge, *entries, index, first_page))
         needed_entries.push_back(entry);
     }
     const size_t count = needed_entries.size();

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "io/concurrency.h"
+#include "protocol/block_ranges.h"
 #include "store/snapshot_editor.h"
 #include "store/snapshot_io.h"
 
@@ -17,6 +18,7 @@ namespace {
 constexpr size_t kMaxConcurrentReplicas = 16;
 constexpr uint64_t kMaxPendingCopies = 256;
 constexpr size_t kMaxUnwrittenEntries = 16384;
+constexpr uint64_t kMaxResyncBlocksPerRound = 8192;
 
 // Passes over a replica's stable entries, and adds the content that each replaces to the delta that
 // is in effect at its seq.
@@ -27,6 +29,8 @@ class EntryPreserver {
       : core_(core), replica_(replica), editor_(editor), unmapped_extents_(unmapped_extents) {}
 
   Task<> PreserveThrough(uint64_t last_seq);
+  // Preserves what the first copy requests of a resync overwrite, and marks those requests.
+  Task<> PreserveForCopies();
 
  private:
   // Sets `target_` and `overlay_` for the entries that follow the preserved seq.
@@ -38,6 +42,8 @@ class EntryPreserver {
   // Returns the content of `block`, which has not changed since the start of `last_`.
   BlockSource LocateBlock(uint32_t block);
   Task<> LoadChecksums(const Roaring& blocks);
+  // Returns those of `blocks` that no peer has supplied, and whose checksum page is not loaded.
+  Roaring ListUnlocatedBlocks(const Roaring& blocks) const;
   Task<> PreserveDiscard(BlockRange blocks);
   // Returns false if the blocks of the extent, all of which are discarded, have to be copied.
   bool TryAdoptExtent(uint32_t logical_index, const Roaring& blocks);
@@ -88,13 +94,54 @@ Task<> EntryPreserver::PreserveThrough(uint64_t last_seq) {
   co_await CopyPendingBlocks();
 }
 
+// During a wait, `copy_requests` may grow, or be emptied by the replica's deletion.
+Task<> EntryPreserver::PreserveForCopies() {
+  uint64_t preserved_count = 0;
+  for (size_t index = 0; index < replica_.copy_requests.size(); ++index) {
+    const BlockCopyRequest& request = replica_.copy_requests[index];
+    if (request.is_preserved || request.copier->is_destroyed) continue;
+    const std::vector<uint64_t> blocks = ExpandRanges(request.ranges);
+    const BlockChecksums checksums = request.data.checksums;
+    if (!target_) co_await SelectTarget();
+    for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
+      const auto block = static_cast<uint32_t>(blocks[block_index]);
+      const bool is_discard = checksums[block_index] == kHoleChecksum;
+      if (IsPreserved(block) || (is_discard && LocateBlock(block).entry.checksum == kHoleChecksum))
+        continue;
+      if (preserved_count++ == kMaxResyncBlocksPerRound || !state_.FindResyncDelta())
+        co_return co_await CopyPendingBlocks();
+      (is_discard ? discarded_blocks_ : written_blocks_).add(block);
+      if (++pending_count_ >= kMaxPendingCopies) co_await CopyPendingBlocks();
+    }
+    if (index < replica_.copy_requests.size()) replica_.copy_requests[index].is_preserved = true;
+    if (pacer_.CountWork(blocks.size())) co_await pacer_.Yield();
+  }
+  co_await CopyPendingBlocks();
+}
+
 Task<> EntryPreserver::SelectTarget() {
-  const DeltaPointer last = state_.deltas.rbegin()->second;
-  const Status loaded = co_await LoadSnapshotIndex(core_, last);
-  if (!loaded && loaded.error().code == ErrorCode::kCorruption) editor_.DropDamagedDelta(last);
+  state_.supplied_blocks.clear();
+  state_.awaited_snapshot_id = 0;
+  const DeltaPointer last = state_.GetOpenDelta();
+  const bool is_resync_delta = last == state_.FindResyncDelta();
+  Status loaded = co_await LoadSnapshotIndex(core_, last);
+  const auto is_damaged = [&loaded] {
+    return !loaded && loaded.error().code == ErrorCode::kCorruption;
+  };
+  // No new delta can continue that of a resync, whose region is not the log's content.
+  for (ReadRetrier retrier(core_, replica_, *last); is_resync_delta && !loaded && !is_damaged();) {
+    const Roaring no_blocks;
+    const bool may_retry = co_await retrier.WaitForRetry(no_blocks);
+    if (!may_retry) {
+      editor_.MarkIncomplete(last->header.key);
+      break;
+    }
+    loaded = co_await LoadSnapshotIndex(core_, last);
+  }
+  if (is_damaged()) editor_.DropDamagedDelta(last);
   // A new delta may repeat blocks of an unreadable one, whose entries take precedence.
   if (!loaded) editor_.AddBoundary();
-  last_ = state_.deltas.rbegin()->second;
+  last_ = state_.GetOpenDelta();
   WALBD_CHECK(last_->index != nullptr);
   target_ = state_.IsMergeValid() && state_.merge->source == last_ ? state_.merge->target : last_;
   while (overlay_seq_ < last_->GetSeq()) {
@@ -105,7 +152,11 @@ Task<> EntryPreserver::SelectTarget() {
 
 BlockSource EntryPreserver::LocateBlock(uint32_t block) {
   const uint64_t seq = overlay_.Find(block);
-  if (seq == 0) return {LocateRegionBlock(core_, replica_, block)};
+  if (seq == 0) {
+    const auto supplied = state_.supplied_blocks.find(block);
+    if (supplied != state_.supplied_blocks.end()) return supplied->second;
+    return {LocateRegionBlock(core_, replica_, block)};
+  }
   const StoredEntry& stored = replica_.GetEntry(seq);
   if (stored.entry.kind == EntryKind::kZero) return {{.block = block}};
   // A damaged payload fails its hash in the delta too.
@@ -115,12 +166,27 @@ BlockSource EntryPreserver::LocateBlock(uint32_t block) {
           stored.entry.payload.Slice(index * kBlockSize, kBlockSize)};
 }
 
+Roaring EntryPreserver::ListUnlocatedBlocks(const Roaring& blocks) const {
+  Roaring unlocated;
+  for (const uint32_t block : blocks) {
+    const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);
+    if (mapped != nullptr && core_.region.GetChecksums().Find(mapped->extent) == nullptr &&
+        !state_.supplied_blocks.contains(block)) {
+      unlocated.add(block);
+    }
+  }
+  return unlocated;
+}
+
 Task<> EntryPreserver::LoadChecksums(const Roaring& blocks) {
-  for (ReadRetrier retrier(core_);;) {
-    const bool are_loaded = co_await LoadRegionChecksums(core_, replica_, blocks);
-    if (are_loaded) co_return;
-    const bool may_retry = co_await retrier.WaitForRetry();
+  const bool are_loaded = co_await LoadRegionChecksums(core_, replica_, blocks);
+  if (are_loaded) co_return;
+  ReadRetrier retrier(core_, replica_, *target_);
+  for (Roaring unlocated = ListUnlocatedBlocks(blocks); !unlocated.isEmpty();
+       unlocated = ListUnlocatedBlocks(blocks)) {
+    const bool may_retry = co_await retrier.WaitForRetry(unlocated);
     if (!may_retry) co_return;
+    co_await LoadRegionChecksums(core_, replica_, unlocated);
   }
 }
 
@@ -152,7 +218,9 @@ Task<> EntryPreserver::PreserveDiscard(BlockRange blocks) {
 // The dirty map hides the extent from reads until the discard is flushed, also after a crash.
 bool EntryPreserver::TryAdoptExtent(uint32_t logical_index, const Roaring& blocks) {
   const MappedExtent& mapped = *replica_.extents.Find(logical_index);
-  if (mapped.pending_write_count > 0 || !mapped.is_checkpointed) return false;
+  // A block that a peer has supplied is not located in the extent.
+  if (mapped.pending_write_count > 0 || !mapped.is_checkpointed || !state_.supplied_blocks.empty())
+    return false;
   std::vector<PreservedBlock> entries;
   for (const uint32_t block : blocks) {
     const PreservedBlock entry = LocateBlock(block).entry;
@@ -192,7 +260,7 @@ Task<> EntryPreserver::CopyPendingBlocks() {
         "replica {:016x} has no space to preserve {} blocks; its snapshots are incomplete",
         replica_.id, block_count);
     editor_.MarkIncomplete(target_->header.key);
-    last_ = target_ = state_.deltas.rbegin()->second;
+    last_ = target_ = state_.GetOpenDelta();
   }
   co_await editor_.WriteIndexes(kMaxUnwrittenEntries);
   if (pacer_.CountWork(2 * block_count)) co_await pacer_.Yield();
@@ -219,10 +287,12 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
   editor.DropUnloggedDeltas();
   if (replica.is_discarded) state.preserved_seq = std::max(state.preserved_seq, last_seq);
   if (state.preserved_seq < replica.reset_seq && replica.reset_seq <= passed_seq) {
-    // The log has a gap, and a resync overwrites blocks without preserving them.
     state.preserved_seq = replica.reset_seq;
-    editor.AddBoundary();
-    editor.MarkIncomplete(MakeBoundaryKey(replica.reset_seq));
+    // The log has a gap, and an unprepared resync overwrites blocks without preserving them.
+    if (!state.FindResyncDelta()) {
+      editor.AddBoundary();
+      editor.MarkIncomplete(MakeBoundaryKey(replica.reset_seq));
+    }
   }
   // Every entry before a reset has been flushed. Until the flusher reaches the reset, `passed_seq`
   // can still count spilled entries that were truncated.
@@ -230,6 +300,12 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
     EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
     co_await preserver.PreserveThrough(last_seq);
   }
+  if (state.FindResyncDelta() && replica.IsBaseCurrent() && !replica.copy_requests.empty()) {
+    EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
+    co_await preserver.PreserveForCopies();
+  }
+  state.supplied_blocks.clear();
+  state.awaited_snapshot_id = 0;
   while (!state.marker_seqs.empty() && state.marker_seqs.front() <= replica.flushed_seq)
     state.marker_seqs.pop_front();
   state.reserve.Settle(core_.region, state.preserved_seq, !state.deltas.empty());

@@ -111,7 +111,10 @@ Task<Result<BlockData>> SnapshotRead::Run(std::span<const BlockRange> ranges) {
   if (!blocks) co_return std::unexpected(blocks.error());
   core_.statistics.read_blocks += blocks->size();
   const Buffer payload = Buffer::Allocate(blocks->size() * kBlockSize);
-  co_await ReadPreservedBlocks(core_, *blocks, payload);
+  const Roaring unreadable = co_await ReadPreservedBlocks(core_, *blocks, payload);
+  for (PreservedBlock& block : *blocks) {
+    if (unreadable.contains(block.block)) block.extent = kNoDataExtent;
+  }
   co_return VerifyBlocks(*blocks, payload);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/result.h"
@@ -32,7 +33,7 @@ class SnapshotSet {
   virtual uint64_t GetFlushedSeq() const = 0;
   virtual bool HasUnflushedMarker() const = 0;     // A committed one.
   virtual uint64_t GetLastGeneration() const = 0;  // The highest of a committed marker.
-  // The last read of an index has failed, and the timeout until it counts as lost is running.
+  // The last read of a page of an index has failed.
   virtual bool HasUnreadableIndex() const = 0;
   virtual SnapshotList ListSnapshots() const = 0;
   // Also lists the snapshots whose markers are committed and not yet flushed.
@@ -58,13 +59,30 @@ class SnapshotSet {
   // of the same read. A block that is not preserved is skipped. Fails with kNoSpace.
   virtual Task<Status> RepairBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
                                     BlockData data) = 0;
+  // Answers ReplicaLog::Observer::OnSnapshotBlocksUnreadable with a peer's result of ReadBlocks.
+  virtual void SupplyBlocks(uint64_t snapshot_id, std::span<const BlockRange> ranges,
+                            const BlockData& data) = 0;
+  // Reads the failed pages of the indexes again. Returns a snapshot with a page that is damaged or
+  // has stayed unreadable for a timeout, or 0. Its other blocks remain readable.
+  virtual Task<uint64_t> FindLostIndex() = 0;
+  // Frees the blocks of such indexes, which makes the snapshot incomplete.
+  virtual Task<> DropLostIndexes(uint64_t snapshot_id) = 0;
 
-  // The remaining functions make incomplete snapshots complete, from the newest to the oldest.
+  // Requires that the block region has the log's content, and that a Flush has completed since.
+  // Until StartImport, the snapshots so far also keep the blocks that a Copier overwrites, and
+  // later ones are incomplete. It does nothing before kIdentityFormatVersion.
+  virtual Task<> PrepareResync() = 0;
+  virtual bool IsPreparedForResync() const = 0;
 
+  // The remaining functions make incomplete snapshots complete, from the newest to the oldest. A
+  // covered one may be passed over.
+
+  // Adds a peer's snapshot as incomplete, if the flushed log has passed its marker without it.
+  virtual Task<> AddMissingSnapshot(SnapshotInfo snapshot) = 0;
   // Requires that the block region has the log's content again, after a resync, and that a Flush
   // has completed since. Drops the blocks that were preserved for markers after `trusted_seq`, and
-  // adds the snapshots of `source_list` that the log has passed. Those and the last snapshot up to
-  // `trusted_seq` become incomplete.
+  // adds the snapshots of `source_list` that the log has passed. Those become incomplete. So does
+  // the last snapshot up to `trusted_seq`, unless it has kept every block since PrepareResync.
   virtual Task<> StartImport(uint64_t trusted_seq, SnapshotList source_list) = 0;
   virtual ImportToken GetImportToken() const = 0;
   // Returns `blocks` without those that the incomplete snapshot already has.
@@ -73,8 +91,8 @@ class SnapshotSet {
   // `data` is a peer's result of ReadBlocks. Fails with kNoSpace.
   virtual Task<Status> ImportBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
                                     BlockData data) = 0;
-  // The snapshot has each block that changed before the next snapshot or `token.min_source_seq`,
-  // whichever is earlier. Fails with kConflict if `token` is outdated.
+  // The snapshot has each block that changed before the next complete snapshot or
+  // `token.min_source_seq`, whichever is earlier. Fails with kConflict if `token` is outdated.
   virtual Task<Status> CompleteImport(uint64_t snapshot_id, ImportToken token) = 0;
 };
 

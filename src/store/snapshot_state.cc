@@ -42,6 +42,17 @@ DeltaPointer SnapshotState::FindGroupHead(DeltaKey key) const {
   return nullptr;
 }
 
+DeltaPointer SnapshotState::FindResyncDelta() const {
+  if (resync_base_key == 0) return nullptr;
+  const auto next = deltas.upper_bound(resync_base_key);
+  return next == deltas.begin() ? nullptr : std::prev(next)->second;
+}
+
+DeltaPointer SnapshotState::GetOpenDelta() const {
+  const DeltaPointer delta = FindResyncDelta();
+  return delta ? delta : deltas.rbegin()->second;
+}
+
 Result<DeltaList> SnapshotState::ListReadDeltas(uint64_t snapshot_id, uint64_t flushed_seq) const {
   const DeltaPointer first = FindSnapshot(snapshot_id);
   if (!first || first->GetSeq() > flushed_seq)
@@ -49,6 +60,7 @@ Result<DeltaList> SnapshotState::ListReadDeltas(uint64_t snapshot_id, uint64_t f
   DeltaList list;
   for (auto position = deltas.find(first->header.key); position != deltas.end(); ++position) {
     const DeltaPointer& delta = position->second;
+    if (delta->header.is_covered && delta != first) continue;
     if (delta->HasSnapshot() && !delta->header.is_complete) {
       return MakeError(ErrorCode::kUnavailable,
                        "the replica's copy of snapshot {:016x} is incomplete",
@@ -67,7 +79,8 @@ SnapshotList SnapshotState::ListSnapshots(uint64_t flushed_seq) const {
     if (delta->HasSnapshot()) {
       list.snapshots.push_back({.id = header.snapshot_id,
                                 .marker = {delta->GetSeq(), header.generation},
-                                .is_complete = header.is_complete});
+                                .is_complete = header.is_complete,
+                                .is_covered = header.is_covered});
     }
     if (!list.snapshots.empty())
       list.snapshots.back().allocated_bytes += delta->CountExtents() * kExtentSize;
@@ -137,6 +150,11 @@ uint64_t SnapshotState::ComputeCharge(const LogEntry& entry, const ExtentMap& ex
 }
 
 bool SnapshotState::TryAdmit(const LogEntry& entry, const ExtentMap& extents, BlockRegion& region) {
+  if (entry.kind == EntryKind::kSnapshot) {
+    const auto unpreserved_count =
+        marker_seqs.end() - std::ranges::upper_bound(marker_seqs, preserved_seq);
+    return CountSnapshots() + unpreserved_count < kMaxStoredSnapshots;
+  }
   const uint64_t charge = ComputeCharge(entry, extents, region.GetChecksums());
   if (charge > 0 && entry.kind == EntryKind::kZero &&
       reserve.GetTotalCharge() >= kMaxChargeBeforeDiscard) {
@@ -182,7 +200,9 @@ void SnapshotState::VisitOwnedExtents(absl::FunctionRef<void(uint32_t)> visit) c
 }
 
 SnapshotCheckpoint SnapshotState::MakeFullCheckpoint() const {
-  SnapshotCheckpoint checkpoint{.preserved_seq = preserved_seq, .last_marker = last_marker};
+  SnapshotCheckpoint checkpoint{.preserved_seq = preserved_seq,
+                                .last_marker = last_marker,
+                                .resync_base_key = resync_base_key};
   for (const DeltaPointer& delta : deltas | std::views::values) {
     std::vector<uint32_t> data_extents(delta->data_extents.cardinality());
     delta->data_extents.toUint32Array(data_extents.data());
@@ -194,6 +214,7 @@ SnapshotCheckpoint SnapshotState::MakeFullCheckpoint() const {
 bool SnapshotState::ApplyCheckpoint(const SnapshotCheckpoint& checkpoint) {
   preserved_seq = checkpoint.preserved_seq;
   last_marker = checkpoint.last_marker;
+  resync_base_key = checkpoint.resync_base_key;
   for (const DeltaKey key : checkpoint.removed_keys) deltas.erase(key);
   for (const DeltaCheckpoint& changes : checkpoint.deltas) {
     DeltaPointer& delta = deltas[changes.header.key];

@@ -1,14 +1,19 @@
 #include "store/stored_snapshot_set.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
+#include "protocol/format_version.h"
 #include "store/snapshot_editor.h"
 #include "store/snapshot_reader.h"
 
 namespace walbd {
 namespace {
+
+// An index that stays unreadable for this long, on a device that reads other blocks, is lost.
+constexpr Duration kUnreadableIndexTimeout = 30s;
 
 // Returns the blocks of a peer's `data`. A damaged one has the unknown checksum and no content.
 std::vector<BlockSource> MakeBlockSources(const Superblock& superblock,
@@ -30,13 +35,12 @@ std::vector<BlockSource> MakeBlockSources(const Superblock& superblock,
   return sources;
 }
 
-Task<Status> ApplyDeletion(SnapshotEditor& editor, uint64_t snapshot_id) {
-  editor.DeleteSnapshot(snapshot_id);
-  co_return Status();
+bool IsDamaged(const BlockSource& source) {
+  return source.content.empty() && source.entry.checksum != kHoleChecksum;
 }
 
-Task<Status> ApplyImportStart(SnapshotEditor& editor, uint64_t trusted_seq, SnapshotList list) {
-  editor.StartImport(trusted_seq, list);
+Task<Status> ApplyChange(SnapshotEditor& editor, std::function<void(SnapshotEditor&)> change) {
+  change(editor);
   co_return Status();
 }
 
@@ -96,7 +100,7 @@ bool StoredSnapshotSet::HasUnflushedMarker() const {
 bool StoredSnapshotSet::HasUnreadableIndex() const {
   return replica_.snapshots &&
          std::ranges::any_of(replica_.snapshots->deltas, [](const auto& entry) {
-           return entry.second->first_error_time.has_value();
+           return entry.second->index_fault.has_value();
          });
 }
 
@@ -165,10 +169,17 @@ Task<Result<BlockList>> StoredSnapshotSet::ListAllocatedBlocks(uint64_t snapshot
   return ListSnapshotAllocation(access_, snapshot_id, first_block, end_block);
 }
 
+Task<> StoredSnapshotSet::SubmitChange(std::function<void(SnapshotEditor&)> change) {
+  replica_.GetSnapshotState();
+  OnStateCreated();
+  auto apply = [change](SnapshotEditor& editor) { return ApplyChange(editor, change); };
+  std::ignore = co_await access_.SubmitEdit(std::move(apply));
+}
+
 Task<> StoredSnapshotSet::DeleteSnapshot(uint64_t snapshot_id) {
   if (!replica_.snapshots) co_return;
-  std::ignore = co_await access_.SubmitEdit(
-      [snapshot_id](SnapshotEditor& editor) { return ApplyDeletion(editor, snapshot_id); });
+  co_await SubmitChange(
+      [snapshot_id](SnapshotEditor& editor) { editor.DeleteSnapshot(snapshot_id); });
 }
 
 Task<Status> StoredSnapshotSet::RepairBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
@@ -176,22 +187,62 @@ Task<Status> StoredSnapshotSet::RepairBlocks(uint64_t snapshot_id, std::vector<B
   const Result<DeltaList> deltas = co_await LoadReadDeltas(access_, snapshot_id);
   if (!deltas) co_return std::unexpected(deltas.error());
   std::vector<BlockSource> sources = MakeBlockSources(core_.superblock, ranges, data);
-  std::erase_if(sources, [](const BlockSource& source) {
-    return source.content.empty() && source.entry.checksum != kHoleChecksum;
-  });
+  std::erase_if(sources, IsDamaged);
   auto apply = [snapshot_id, sources = std::move(sources)](SnapshotEditor& editor) mutable {
     return ApplyRepair(editor, snapshot_id, std::move(sources));
   };
   co_return co_await access_.SubmitEdit(std::move(apply));
 }
 
+void StoredSnapshotSet::SupplyBlocks(uint64_t snapshot_id, std::span<const BlockRange> ranges,
+                                     const BlockData& data) {
+  if (!replica_.snapshots || replica_.snapshots->awaited_snapshot_id != snapshot_id) return;
+  core_.loop.CountEvent("store.snapshot_blocks_supplied");
+  for (const BlockSource& source : MakeBlockSources(core_.superblock, ranges, data)) {
+    if (!IsDamaged(source)) replica_.snapshots->supplied_blocks[source.entry.block] = source;
+  }
+}
+
+Task<uint64_t> StoredSnapshotSet::FindLostIndex() {
+  if (!HasUnreadableIndex()) co_return 0;
+  const SnapshotState& state = *replica_.snapshots;
+  DeltaList deltas;
+  std::ranges::copy(state.deltas | std::views::values, std::back_inserter(deltas));
+  for (const DeltaPointer& delta : deltas | std::views::reverse) {
+    const std::optional<IndexFault>& fault = delta->index_fault;
+    if (!fault) continue;
+    if (delta->index) {
+      std::ignore = co_await access_.ReadPages(delta, fault->first_page, fault->end_page);
+    } else {
+      std::ignore = co_await access_.LoadIndexes(DeltaList(1, delta));
+    }
+    if (fault && state.Contains(delta) &&
+        (fault->is_damaged ||
+         core_.loop.GetTime() - fault->start_time >= kUnreadableIndexTimeout)) {
+      co_return state.FindGroupHead(delta->header.key)->header.snapshot_id;
+    }
+  }
+  co_return 0;
+}
+
+Task<> StoredSnapshotSet::DropLostIndexes(uint64_t snapshot_id) {
+  return SubmitChange(
+      [snapshot_id](SnapshotEditor& editor) { editor.DropLostIndexes(snapshot_id); });
+}
+
+Task<> StoredSnapshotSet::PrepareResync() {
+  if (!replica_.snapshots || core_.header.GetFormatVersion() < kIdentityFormatVersion) co_return;
+  co_await SubmitChange(&SnapshotEditor::PrepareResync);
+}
+
+Task<> StoredSnapshotSet::AddMissingSnapshot(SnapshotInfo snapshot) {
+  return SubmitChange([snapshot](SnapshotEditor& editor) { editor.AddMissingSnapshot(snapshot); });
+}
+
 Task<> StoredSnapshotSet::StartImport(uint64_t trusted_seq, SnapshotList source_list) {
-  replica_.GetSnapshotState();
-  OnStateCreated();
-  auto apply = [trusted_seq, list = std::move(source_list)](SnapshotEditor& editor) {
-    return ApplyImportStart(editor, trusted_seq, list);
-  };
-  std::ignore = co_await access_.SubmitEdit(std::move(apply));
+  return SubmitChange([trusted_seq, list = std::move(source_list)](SnapshotEditor& editor) {
+    editor.StartImport(trusted_seq, list);
+  });
 }
 
 SnapshotSet::ImportToken StoredSnapshotSet::GetImportToken() const {

@@ -35,6 +35,15 @@ class StoredSnapshotSet final : public SnapshotSet {
   Task<> DeleteSnapshot(uint64_t snapshot_id) override;
   Task<Status> RepairBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges,
                             BlockData data) override;
+  void SupplyBlocks(uint64_t snapshot_id, std::span<const BlockRange> ranges,
+                    const BlockData& data) override;
+  Task<uint64_t> FindLostIndex() override;
+  Task<> DropLostIndexes(uint64_t snapshot_id) override;
+  Task<> PrepareResync() override;
+  bool IsPreparedForResync() const override {
+    return replica_.snapshots && replica_.snapshots->resync_base_key != 0;
+  }
+  Task<> AddMissingSnapshot(SnapshotInfo snapshot) override;
   Task<> StartImport(uint64_t trusted_seq, SnapshotList source_list) override;
   ImportToken GetImportToken() const override;
   Task<Result<std::vector<BlockRange>>> ListMissingBlocks(uint64_t snapshot_id,
@@ -46,6 +55,8 @@ class StoredSnapshotSet final : public SnapshotSet {
  private:
   // Returns the committed markers that have no delta yet, in order.
   std::vector<LogEntry> ListUnpreservedMarkers() const;
+  // Submits an edit that needs no I/O and cannot fail.
+  Task<> SubmitChange(std::function<void(SnapshotEditor&)> change);
   // Returns the delta of the snapshot, with its index loaded.
   Task<Result<DeltaPointer>> LoadDelta(uint64_t snapshot_id);
 

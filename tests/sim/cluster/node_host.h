@@ -46,6 +46,8 @@ class NodeHost final : public Host {
   void SetPort(uint16_t port) { port_ = port; }
   // The node must be down.
   void SetLayoutKey(const LayoutKey& key) { layout_key_ = key; }
+  // The next start splits a store that has one shard.
+  void SetMaxShardCount(uint32_t shard_count) { options_.store.max_shard_count = shard_count; }
   // The disk keeps its content and becomes another file. The node must be down.
   void ReplaceFile() { ++file_number_; }
   // The last report of the running or the previous process.

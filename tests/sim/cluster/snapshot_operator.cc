@@ -22,6 +22,17 @@ bool SnapshotOperator::IsActive(const Snapshot& snapshot) const {
   return !snapshot.is_deleted && std::ranges::count(cluster_.GetVolumes(), snapshot.volume) > 0;
 }
 
+std::vector<const SnapshotOperator::Snapshot*> SnapshotOperator::ListRequiredSnapshots() const {
+  const uint64_t recovery_count =
+      cluster_.GetSimulation().GetEventCount("controller.forced_recovery");
+  std::vector<const Snapshot*> snapshots;
+  for (const Snapshot& snapshot : snapshots_) {
+    if (IsActive(snapshot) && !snapshot.may_be_deleted && snapshot.recovery_count == recovery_count)
+      snapshots.push_back(&snapshot);
+  }
+  return snapshots;
+}
+
 void SnapshotOperator::StartRandomOperation() {
   if (tasks_.GetTaskCount() < kMaxConcurrentOperations) tasks_.Spawn(RunRandomOperation());
 }

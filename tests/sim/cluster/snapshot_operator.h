@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "tests/sim/checker/snapshot_history.h"
 #include "tests/sim/cluster/cluster.h"
@@ -26,6 +27,8 @@ class SnapshotOperator {
   // Starts a random operation, unless several are running.
   void StartRandomOperation();
   bool IsIdle() const { return tasks_.GetTaskCount() == 0; }
+  // Those that no deletion and no forced recovery may have removed.
+  std::vector<const Snapshot*> ListRequiredSnapshots() const;
 
   Task<Result<Snapshot*>> Create(CheckedVolume& volume);
   Task<Status> Delete(Snapshot& snapshot);

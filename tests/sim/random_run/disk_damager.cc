@@ -218,6 +218,7 @@ void DiskDamager::RestartNodesBehindBackup() {
 void DiskDamager::RecordDamage(NodeHost& node) {
   ever_damaged_hosts_.insert(node.GetName());
   damaged_node_ = &node;
+  ++damage_count_;
   damaged_hosts_.insert(node.GetName());
 }
 

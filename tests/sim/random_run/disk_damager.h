@@ -24,6 +24,8 @@ class DiskDamager {
   // The node whose disk is lost or damaged, or null.
   NodeHost* GetDamagedNode() const { return damaged_node_; }
   bool HasEverDamagedBlocks() const { return has_ever_damaged_blocks_; }
+  // How often a disk has been wiped, rolled back or damaged.
+  uint64_t GetDamageCount() const { return damage_count_; }
   // Returns `candidate`, or the node that further damage is restricted to.
   NodeHost& ChooseNode(NodeHost& candidate) const {
     return damaged_node_ != nullptr ? *damaged_node_ : candidate;
@@ -66,6 +68,7 @@ class DiskDamager {
 
   Cluster& cluster_;
   NodeHost* damaged_node_ = nullptr;
+  uint64_t damage_count_ = 0;
   bool has_damaged_blocks_ = false;  // On the current disk of `damaged_node_`.
   bool has_ever_damaged_blocks_ = false;
   bool is_waiting_for_publication_ = false;

@@ -10,6 +10,7 @@
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/clone_operator.h"
 #include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/last_copy_checker.h"
 #include "tests/sim/cluster/snapshot_operator.h"
 #include "tests/sim/cluster/volume_commands.h"
 #include "tests/sim/random_run/catalog_loss.h"
@@ -38,6 +39,8 @@ class RandomRun {
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
     if (modes.has_snapshots) snapshot_operator_.emplace(cluster);
     if (modes.has_clones) clone_operator_.emplace(cluster);
+    if (modes.has_snapshots) last_copies_.emplace(cluster, *snapshot_operator_);
+    if (modes.has_clones) last_copies_.emplace(cluster, clone_operator_->GetSnapshotOperator());
     if (modes.has_read_errors) injector_.EnableReadErrors();
     if (modes.has_shards) shard_move_task_.Spawn(MoveReplicasBetweenShards(cluster));
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
@@ -55,6 +58,7 @@ class RandomRun {
         RunStep();
       }
       const bool has_lost_quorum = random_.GenerateBool(0.25) && TryLoseQuorum();
+      if (last_copies_ && has_lost_quorum) last_copies_->RecountCopies();
       StopFaults();
       if (vm_operator_) vm_operator_->CheckAndStopVms();
       if (!has_lost_quorum && random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
@@ -72,7 +76,15 @@ class RandomRun {
   }
 
  private:
+  void CheckLastCopies() {
+    if (!last_copies_) return;
+    const uint64_t damage_count = damager_.GetDamageCount();
+    const bool has_new_damage = std::exchange(checked_damage_count_, damage_count) != damage_count;
+    has_new_damage ? last_copies_->RecountCopies() : last_copies_->CheckCopies();
+  }
+
   void CheckVolumesAndSnapshots() {
+    CheckLastCopies();
     CheckConvergence(cluster_);
     if (snapshot_operator_) snapshot_operator_->CheckConvergence();
     if (clone_operator_) clone_operator_->GetSnapshotOperator().CheckConvergence();
@@ -112,7 +124,9 @@ class RandomRun {
       admin_tasks_.Spawn(ChangeGrant());
     }
     if (random_.GenerateBool(0.1)) old_snapshot_ = cluster_.GetMetadataServer().TakeSnapshot();
+    CheckLastCopies();
     injector_.InjectFault(host);
+    if (damager_.GetDamageCount() != checked_damage_count_) CheckLastCopies();
   }
 
   void AddClient(CheckedVolume& volume, AttachMode mode = AttachMode::kClient) {
@@ -397,6 +411,8 @@ class RandomRun {
   std::optional<VmOperator> vm_operator_;
   std::optional<SnapshotOperator> snapshot_operator_;
   std::optional<CloneOperator> clone_operator_;
+  std::optional<LastCopyChecker> last_copies_;
+  uint64_t checked_damage_count_ = 0;
   TaskGroup admin_tasks_;
   TaskGroup shard_move_task_;
 };

@@ -1,6 +1,6 @@
 // The replacement of a suspect replica on a store that has no room for a second copy.
 
-#include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/snapshot_scenario.h"
 
 namespace walbd::sim {
 namespace {
@@ -60,6 +60,18 @@ TEST_P(SeedingTest, SuspectReplicaSeedsItsReplacementOnlyWhileBothPeersAreCurren
   EXPECT_GT(scenario.GetEventCount("replica.resync_hash_matched"), 0);
   EXPECT_EQ(scenario.GetEventCount("controller.orphan_deleted"), 0);
   scenario.CutAllPower();
+}
+
+TEST_P(SeedingTest, P9SeededReplicaKeepsTheSnapshotThatItHasImported) {
+  SnapshotScenario scenario(GetParam(), MakeSeedingOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 4);
+  scenario.Create();
+  RestoreDisk(scenario, FillAndDiverge(scenario, client));
+  WaitUntilSeeded(scenario, 1);
+  CheckHealthBecomesOk(scenario);
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.GetEventCount("replica.snapshot_imported"), 1);
 }
 
 TEST_P(SeedingTest, SeedingSurvivesAPowerCutAndAnotherRollback) {

@@ -133,7 +133,7 @@ TEST_P(SnapshotCreationTest, InterruptionAtAnyTimeStallsNoWriteAndLeavesOneSnaps
     return !settings.records.empty() && !settings.records.front().IsCreating();
   };
   size_t unfinished_count = 0;
-  for (Duration delay = 200us; !is_confirmed(0) && !is_confirmed(1); delay += delay / 8) {
+  for (Duration delay = 200us; !is_confirmed(0) && !is_confirmed(1); delay += delay / 32) {
     TaskResult<Result<std::vector<SnapshotRecord>>> result;
     TaskGroup command;
     chain.Start();

@@ -2,6 +2,7 @@
 
 #include "controller/snapshot_admin.h"
 #include "protocol/snapshot_messages.h"
+#include "store/superblock.h"
 #include "tests/sim/cluster/snapshot_operator.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
@@ -37,13 +38,24 @@ class SnapshotScenario : public Scenario {
   Status Read(Snapshot& snapshot, size_t node_index) {
     return GetSimulation().RunTask(snapshots_.Read(snapshot, GetMember(node_index)));
   }
+  // Returns the offsets of the copies of `block` on the node's disk. With `write_id`, it returns
+  // only those of that write, and none in the journal.
+  std::vector<uint64_t> FindCopies(size_t node_index, uint64_t block,
+                                   std::optional<uint64_t> write_id = {}) {
+    NodeHost& node = GetNode(node_index);
+    std::vector<uint64_t> offsets = ListBlockOffsets(node.GetDisk(), BlockClass::kGuestData);
+    std::erase_if(offsets, [&](uint64_t offset) {
+      const uint64_t tag = ReadContentTag(node.GetDisk().GetImage().GetBlock(offset / kBlockSize));
+      return tag == 0 || GetTaggedBlock(tag) != block ||
+             (write_id && (GetTaggedWriteId(tag) != *write_id ||
+                           offset < kHeaderRegionSize + node.GetOptions().journal_size));
+    });
+    return offsets;
+  }
   // Flips a bit in each copy of `block` on the node's disk.
   void DamageCopies(size_t node_index, uint64_t block, uint64_t offset_in_block = 100) {
-    Disk& disk = GetNode(node_index).GetDisk();
-    for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
-      const uint64_t tag = ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize));
-      if (tag != 0 && GetTaggedBlock(tag) == block) disk.FlipBit(offset + offset_in_block);
-    }
+    for (const uint64_t offset : FindCopies(node_index, block))
+      GetNode(node_index).GetDisk().FlipBit(offset + offset_in_block);
   }
 
  private:

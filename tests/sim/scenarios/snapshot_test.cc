@@ -177,6 +177,11 @@ TEST_P(SnapshotTest, P9ResyncEndsWhileSnapshotsAreCreatedAndDeleted) {
     scenario.RunWorkload(client, 500);
     snapshots.push_back(&scenario.Create());
   }
+  // C keeps the snapshots that it has, and imports every block of the two that it misses.
+  for (int count = 0; count < 2; ++count) {
+    scenario.ForceResync(client, kC);
+    snapshots.push_back(&scenario.Create());
+  }
   scenario.ForceResync(client, kC);
   scenario.GetNetwork().SetIngressBandwidth(scenario.GetNode(kC).GetName(), 4 * kMiB);
   scenario.GetNode(kC).Start();

@@ -198,11 +198,11 @@ void ReplicaModel::StartReset() {
   is_resetting_ = true;
   copier_.reset();
   log_->Commit(log_->GetLastPosition().seq);
-  log_->Flush([this] { FinishReset(); });
+  log_->Flush(
+      [this] { snapshots_ ? snapshots_->PrepareReset([this] { FinishReset(); }) : FinishReset(); });
 }
 
 void ReplicaModel::FinishReset() {
-  if (snapshots_) snapshots_->OnReset();
   ModelState& state = AddState();
   const uint64_t last_seq = state.GetLastPosition().seq;
   state.base_tags = std::make_shared<Tags>(state.GetTags({0, kMaxBlockCount}, last_seq));

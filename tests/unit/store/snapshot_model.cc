@@ -134,11 +134,18 @@ Task<> SnapshotModel::Delete(uint64_t seq) {
   snapshot.deletion = Deletion::kDurable;
 }
 
-void SnapshotModel::OnReset() {
+void SnapshotModel::PrepareReset(Callback<> reset) {
   UpdateTags();
-  NeedsImport();
+  const bool has_only_logged_blocks = !NeedsImport();
   import_task_.CancelAll();
   trusted_seq_ = trusted_seq_.value_or(GenerateBelow(4) == 0 ? 0 : log_->GetCommitSeq());
+  if (!has_only_logged_blocks || GenerateBelow(4) == 0) return reset();
+  import_task_.Spawn(PrepareResync(std::move(reset)));
+}
+
+Task<> SnapshotModel::PrepareResync(Callback<> reset) {
+  co_await log_->GetSnapshots().PrepareResync();
+  reset();
 }
 
 bool SnapshotModel::NeedsImport() {

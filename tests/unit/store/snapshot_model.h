@@ -28,7 +28,8 @@ class SnapshotModel {
   void StartDeletion();
 
   // Every entry is committed and flushed, and a reset follows. No snapshot is read until an import.
-  void OnReset();
+  // `reset` runs when the store is prepared for it.
+  void PrepareReset(Callback<> reset);
   // Also true after a flusher has lacked space, which only an import can cause.
   bool NeedsImport();
   // No copy is outstanding, and none follows before the next reset.
@@ -60,6 +61,7 @@ class SnapshotModel {
   Task<> CheckRead(uint64_t seq, BlockRange blocks);
   Task<> CheckChanges(uint64_t older_seq, uint64_t newer_seq);
   Task<> Delete(uint64_t seq);
+  Task<> PrepareResync(Callback<> reset);
   Task<> RunImport();
   // Returns false if the store has no space.
   Task<bool> ImportSnapshot(uint64_t seq, Tags next_tags, SnapshotSet::ImportToken token);

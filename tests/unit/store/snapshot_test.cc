@@ -333,6 +333,77 @@ TEST(SnapshotTest, TransientReadErrorsLoseNoPreservedBlock) {
   EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
 }
 
+// No entry is spilled, so the extents are allocated in ascending order.
+void WriteAndFlushInPieces(SnapshotHarness& harness, uint32_t block_count, Tag first_tag) {
+  for (uint32_t block = 0; block < block_count; block += 8) {
+    harness.Write({block, 8}, first_tag + block);
+    harness.Flush(harness.GetLog());
+  }
+}
+
+// The snapshot preserves all blocks of the volume. Returns the offset of its first index page.
+uint64_t PreserveTwoIndexPages(SnapshotHarness& harness) {
+  WriteAndFlushInPieces(harness, 2 * kIndexPageEntries, 1000);
+  harness.Mark(1);
+  WriteAndFlushInPieces(harness, 2 * kIndexPageEntries, 2000);
+  return harness.superblock.GetExtentOffset(2);
+}
+
+TEST(SnapshotTest, ReadErrorsOfAnIndexNeverDropItsSnapshot) {
+  SnapshotHarness harness(2 * kIndexPageEntries);
+  const uint64_t page_offset = PreserveTwoIndexPages(harness);
+  for (const Duration error_duration : {1s, 1s, 60s}) {
+    harness.disk.FailNextReads(page_offset, UINT32_MAX);
+    EXPECT_FALSE(harness.ReadSnapshot(1, {0, 4}));
+    harness.simulation.RunFor(error_duration);
+    EXPECT_FALSE(harness.ReadSnapshot(1, {0, 4}));
+    harness.disk.CancelFailures();
+    harness.simulation.RunFor(60s);
+    ASSERT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(1000, 4));
+    EXPECT_FALSE(harness.GetSet().HasUnreadableIndex());
+  }
+}
+
+TEST(SnapshotTest, DamagedPageOfALoadedIndexLeavesTheOtherPagesReadable) {
+  SnapshotHarness harness(2 * kIndexPageEntries);
+  harness.disk.FlipBit(PreserveTwoIndexPages(harness) + 100);
+  EXPECT_FALSE(harness.ReadSnapshot(1, {0, 4}));
+  harness.Settle();
+  EXPECT_EQ(harness.ReadSnapshot(1, {kIndexPageEntries, 4}),
+            MakeTagRun(1000 + kIndexPageEntries, 4));
+}
+
+TEST(SnapshotTest, MergeKeepsTheRepairOfABlockInTheSameIndexPage) {
+  SnapshotHarness harness(kExtentBlocks);
+  WriteAndFlushInPieces(harness, kExtentBlocks, 10000);
+  harness.Mark(1);
+  harness.Mark(2);
+  harness.Settle();
+  // The repair starts a second data extent.
+  harness.disk.FlipBit(harness.FindBlock(harness.GetBlockRegion(), 11010) + 9);
+  WriteAndFlushInPieces(harness, kExtentBlocks, 20000);
+  EXPECT_TRUE(harness.simulation.RunTask(
+      harness.GetSet().RepairBlocks(1, {{1010, 1}}, MakeBlockData(11010, 1))));
+  harness.Delete(2);
+  harness.Settle();
+  EXPECT_EQ(harness.ReadSnapshot(1, {1008, 4}), MakeTagRun(11008, 4));
+}
+
+TEST(SnapshotTest, MergeKeepsABlockThatItCannotRead) {
+  SnapshotHarness harness(kExtentBlocks);
+  harness.Write({0, 4}, 100);
+  harness.Mark(1);
+  harness.Mark(2);
+  harness.Write({0, 4}, 200);
+  harness.Settle();
+  harness.disk.FailNextReads(harness.FindBlock(harness.GetBlockRegion(), 101), UINT32_MAX);
+  harness.Delete(2);
+  harness.Settle();
+  EXPECT_EQ(harness.simulation.GetEventCount("store.snapshot_merged"), 1U);
+  harness.disk.CancelFailures();
+  EXPECT_EQ(harness.ReadSnapshot(1, {0, 4}), MakeTagRun(100, 4));
+}
+
 TEST(SnapshotTest, DamagedIndexMakesItsSnapshotIncompleteAndNeverExposesLaterData) {
   spdlog::set_level(spdlog::level::critical);
   SnapshotHarness harness(kExtentBlocks);
