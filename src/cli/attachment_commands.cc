@@ -2,6 +2,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/attachment_id.h"
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
@@ -17,11 +18,12 @@ struct AttachmentArguments {
 };
 
 std::string FormatNamedExport(const VolumeLayout& layout, const std::string& name,
-                              bool is_read_only) {
+                              bool is_read_only, uint64_t attachment_id) {
   return ExportName{.volume_name = layout.name,
                     .access = is_read_only ? ExportAccess::kReadOnly : ExportAccess::kReadWrite,
                     .volume_id = layout.volume_id,
-                    .attachment_name = name}
+                    .attachment_name = name,
+                    .attachment_id = attachment_id}
       .Format();
 }
 
@@ -31,8 +33,10 @@ Status RunCreateAttachment(ClusterClient& client, const AttachmentArguments& arg
       client.Execute(CreateAttachmentOperation{arguments.volume_name, attachment});
   if (!created) return std::unexpected(created.error());
   const VolumeLayout& layout = *created;
+  const Result<uint64_t> id = client.Run(FindExportedAttachmentId, layout.name, attachment.name);
+  if (!id) return std::unexpected(id.error());
   const std::string export_name =
-      FormatNamedExport(layout, attachment.name, attachment.is_read_only);
+      FormatNamedExport(layout, attachment.name, attachment.is_read_only, *id);
   if (IsJsonOutput()) {
     PrintJson({{"volume", layout.name},
                {"name", attachment.name},
@@ -73,6 +77,8 @@ Result<std::vector<VolumeStatus>> ListSelectedVolumes(ClusterClient& client,
 Status RunListAttachments(ClusterClient& client, const AttachmentArguments& arguments) {
   const auto volumes = ListSelectedVolumes(client, arguments.volume_name);
   if (!volumes) return std::unexpected(volumes.error());
+  const Result<bool> has_ids = client.Run(MayExportAttachmentIds);
+  if (!has_ids) return std::unexpected(has_ids.error());
   Json elements = Json::array();
   std::vector<TableRow> rows{{"VOLUME", "NAME", "GATEWAY", "ACCESS", "EXPORT"}};
   for (const VolumeStatus& volume : *volumes) {
@@ -82,8 +88,9 @@ Status RunListAttachments(ClusterClient& client, const AttachmentArguments& argu
                  layout.name);
     }
     for (const Holder& holder : volume.ownership.ListHolders()) {
-      if (holder.vm) continue;
-      const std::string export_name = FormatNamedExport(layout, holder.name, holder.is_read_only);
+      if (!holder.IsNamedAttachment()) continue;
+      const std::string export_name = FormatNamedExport(layout, holder.name, holder.is_read_only,
+                                                        *has_ids ? holder.attachment_id : 0);
       elements.push_back({{"volume", layout.name},
                           {"name", holder.name},
                           {"gateway", holder.gateway_name},

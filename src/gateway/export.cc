@@ -411,6 +411,7 @@ void Export::Update() {
 void Export::EndRecord() {
   is_ending_record_ = true;
   views_.reset();
+  if (guest_->GetRequest().is_last_reader) writer_.reset();  // It has the request of its start.
   if (!writer_) CreateWriter();
   writer_->EndAttachment([this] {
     writer_.reset();

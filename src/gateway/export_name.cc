@@ -20,7 +20,7 @@ constexpr std::string_view kSnapshotPrefix = "snapshot:";
 }  // namespace
 
 Result<ExportName> ExportName::Parse(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '@');
+  std::vector<std::string> parts = absl::StrSplit(std::string(text), '@');
   ExportName name{.volume_name = parts.front()};
   if (Status valid = ValidateName("volume", name.volume_name); !valid) {
     return std::unexpected(std::move(valid.error()));
@@ -33,6 +33,10 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
     if (parts.size() == 2 || !absl::SimpleHexAtoi(parts[2], &name.snapshot_id))
       name.snapshot_id = 0;
     if (name.Format() == text) return name;
+  }
+  if (parts.size() > 2 && parts[parts.size() - 2].contains(':')) {
+    if (!absl::SimpleHexAtoi(parts.back(), &name.attachment_id)) name.attachment_id = 0;
+    parts.pop_back();
   }
   const std::pair<std::string, std::string> disk_and_attachment =
       absl::StrSplit(parts.back(), absl::MaxSplits(':', 1));
@@ -53,11 +57,12 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
     name.access = access;
     if (name.Format() == text) return name;
   }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "the export name of volume '{}' has an unknown suffix; expected "
-                   "NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT], with an ID of 16 hexadecimal "
-                   "digits and an N from 1 to 255, or NAME@snapshot:SNAPSHOT[@ID]",
-                   name.volume_name);
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the export name of volume '{}' has an unknown suffix; expected "
+      "NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT[@ID]], with IDs of 16 hexadecimal "
+      "digits and an N from 1 to 255, or NAME@snapshot:SNAPSHOT[@ID]",
+      name.volume_name);
 }
 
 std::string ExportName::Format() const {
@@ -69,7 +74,8 @@ std::string ExportName::Format() const {
   if (volume_id == 0) return is_single ? text + "@single" : text;
   text += fmt::format("@{:016x}", volume_id);
   if (!attachment_name.empty() && access != ExportAccess::kLive) {
-    return fmt::format("{}:{}", text, attachment_name);
+    text += ':' + attachment_name;
+    return attachment_id == 0 ? text : fmt::format("{}@{:016x}", text, attachment_id);
   }
   return disk_number == 0 ? text : fmt::format("{}+{}", text, disk_number);
 }

@@ -15,7 +15,7 @@ enum class ExportAccess : uint8_t {
 };
 
 // An NBD export's name, or a vhost-user socket's without ".sock":
-//   NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT]
+//   NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT[@ATTACHMENT_ID]]
 //   NAME@snapshot:SNAPSHOT[@SNAPSHOT_ID], only for NBD
 struct ExportName {
   std::string volume_name;
@@ -29,6 +29,9 @@ struct ExportName {
   bool is_single = false;       // "@single". A plain client's connection replaces its earlier one.
   std::string snapshot_name;    // It passes ValidateName. `access` is then kReadOnly.
   uint64_t snapshot_id = 0;     // A nonzero id must be that of the snapshot `snapshot_name`.
+  // A nonzero id must be that of the attachment `attachment_name`, so that the reconnect of a
+  // fenced client does not reach a later attachment of the same name.
+  uint64_t attachment_id = 0;
 
   // `text` is untrusted. Fails with kInvalidArgument.
   static Result<ExportName> Parse(std::string_view text);

@@ -123,7 +123,8 @@ HolderRequest SavedDisk::GetRequest() const {
   return {.vm = vm_,
           .is_read_only = disk.is_read_only,
           .guest = std::move(disk.guest),
-          .origin = disk.origin};
+          .origin = disk.origin,
+          .is_last_reader = is_last_reader_};
 }
 
 Status SavedDisk::SaveGuest(GuestState guest) {

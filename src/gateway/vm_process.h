@@ -32,6 +32,8 @@ class SavedDisk final : public GuestRecord {
   SessionKey GetSessionKey() const;
   // Whether another process of the same guest has written the volume.
   bool IsSuperseded() const { return is_superseded_; }
+  // See HolderRequest.
+  void SetLastReader(bool is_last_reader) { is_last_reader_ = is_last_reader; }
 
   HolderRequest GetRequest() const override;
   Status SaveGuest(GuestState guest) override;
@@ -44,6 +46,7 @@ class SavedDisk final : public GuestRecord {
   const VmIdentity vm_;
   DiskState removed_state_;
   std::atomic<bool> is_superseded_ = false;
+  std::atomic<bool> is_last_reader_ = false;
   mutable std::atomic<uint64_t> requested_token_hash_ = 0;  // As of the last GetRequest.
 };
 

@@ -61,9 +61,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Open(ExportClient client
   if (*is_vm) co_return co_await OpenForVm(std::move(client), std::move(*name));
   const std::unique_ptr<ExportHandle> holder_handle = co_await ResumeHolderSession(*name);
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.Open(std::move(client));
-  if (Status free = handle ? CheckNameIsFree(*name, (*handle)->GetInfo(), nullptr) : Status();
-      !free) {
-    co_return std::unexpected(std::move(free.error()));
+  if (Status allowed = handle ? CheckNamedClient(*name, (*handle)->GetInfo(), nullptr) : Status();
+      !allowed) {
+    co_return std::unexpected(std::move(allowed.error()));
   }
   co_return handle;
 }
@@ -152,6 +152,7 @@ VmRegistry::DiskPointer VmRegistry::FindVmDisk(const VmProcess& process, const E
     const ExportName& own = disk->saved->GetName();
     if (own.volume_name == name.volume_name && own.access == name.access &&
         own.disk_number == name.disk_number && own.attachment_name == name.attachment_name &&
+        own.attachment_id == name.attachment_id &&
         (name.volume_id == 0 || name.volume_id == own.volume_id)) {
       return disk;
     }

@@ -89,8 +89,8 @@ class VmRegistry final : public ExportProvider {
                             const ExportInfo& info);
   // `info` of these two is that of an attached session. `own_disk` may be null.
   Status BindNamedDisk(VmDisk& disk, const ExportInfo& info);
-  Status CheckNameIsFree(const ExportName& name, const ExportInfo& info,
-                         const VmDisk* own_disk) const;
+  Status CheckNamedClient(const ExportName& name, const ExportInfo& info,
+                          const VmDisk* own_disk) const;
 
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(DiskPointer disk, VolumeLayout layout,
@@ -102,6 +102,8 @@ class VmRegistry final : public ExportProvider {
   // Starts Leave for each disk that IsLeaving, and removes the processes that are gone.
   void Update();
   static bool IsLeaving(const VmProcess& process, const VmDisk& disk);
+  // Whether a running VM has used the volume as a read-only disk, and still has it.
+  bool HasReader(uint64_t volume_id) const;
   Task<> Leave(ProcessPointer process, DiskPointer disk);
 
   // Returns whether `process` is connected to the relay, and records that it has been.

@@ -6,6 +6,18 @@
 #include "gateway/vm_registry.h"
 
 namespace walbd {
+namespace {
+
+Status CheckAttachmentId(const ExportName& name, uint64_t expected_id, const ExportInfo& info) {
+  if (expected_id == 0 || expected_id == info.attachment_id) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "this client was fenced, and attachment {} of volume {} is a later one of the "
+                   "same name; stop the client, or give it the export name that `walbd attachment "
+                   "list` shows",
+                   name.attachment_name, name.volume_name);
+}
+
+}  // namespace
 
 // The attachment holds the volume by itself, so an unsaved disk is served too.
 VmRegistry::DiskPointer VmRegistry::PlugNamedDisk(VmProcess& process, const ExportClient& client,
@@ -25,19 +37,13 @@ VmRegistry::DiskPointer VmRegistry::PlugNamedDisk(VmProcess& process, const Expo
 Status VmRegistry::BindNamedDisk(VmDisk& disk, const ExportInfo& info) {
   const DiskState state = disk.saved->GetState();
   const ExportName& name = state.name;
-  if (state.guest.attachment_id != 0 && state.guest.attachment_id != info.attachment_id) {
-    return MakeError(
-        ErrorCode::kPermissionDenied,
-        "this VM was fenced, and attachment {} of volume {} is a later one of the same "
-        "name; stop the VM, or plug the volume under another attachment's name",
-        name.attachment_name, name.volume_name);
-  }
+  if (Status same = CheckAttachmentId(name, state.guest.attachment_id, info); !same) return same;
   if (state.origin == GuestOrigin::kLost) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "the guest's loaded state is outdated for volume {}; boot the guest again",
                      name.volume_name);
   }
-  if (Status free = CheckNameIsFree(name, info, &disk); !free) return free;
+  if (Status allowed = CheckNamedClient(name, info, &disk); !allowed) return allowed;
   std::ignore = disk.saved->Update(SaveMode::kBestEffort, [&](DiskState& bound) {
     bound.guest.attachment_id = info.attachment_id;
     if (!bound.HasUsedVolume()) bound.guest.versions = {kUnknownVersion};
@@ -45,8 +51,9 @@ Status VmRegistry::BindNamedDisk(VmDisk& disk, const ExportInfo& info) {
   return {};
 }
 
-Status VmRegistry::CheckNameIsFree(const ExportName& name, const ExportInfo& info,
-                                   const VmDisk* own_disk) const {
+Status VmRegistry::CheckNamedClient(const ExportName& name, const ExportInfo& info,
+                                    const VmDisk* own_disk) const {
+  if (Status same = CheckAttachmentId(name, name.attachment_id, info); !same) return same;
   if (name.attachment_name.empty() || info.is_read_only) return {};
   for (const ProcessPointer& process : processes_) {
     for (const DiskPointer& disk : process->disks) {

@@ -109,6 +109,17 @@ void VmRegistry::Update() {
   }
 }
 
+bool VmRegistry::HasReader(uint64_t volume_id) const {
+  return std::ranges::any_of(processes_, [volume_id](const ProcessPointer& process) {
+    return !process->has_exited &&
+           std::ranges::any_of(process->disks, [volume_id](const DiskPointer& disk) {
+             const SavedDisk& saved = *disk->saved;
+             return saved.GetName().volume_id == volume_id && !saved.IsNamed() &&
+                    saved.GetState().is_read_only && IsPresumedHolder(*disk);
+           });
+  });
+}
+
 Task<> VmRegistry::Leave(ProcessPointer process, DiskPointer disk) {
   const ExportName name = disk->saved->GetName();
   disk->join_handle.reset();
@@ -118,6 +129,7 @@ Task<> VmRegistry::Leave(ProcessPointer process, DiskPointer disk) {
   for (Backoff backoff = kLeaveBackoff;
        !disk->saved->IsNamed() && disk->saved->GetState().plug_state != PlugState::kUnplugged;
        co_await Sleep(loop_, backoff.TakeDelay())) {
+    disk->saved->SetLastReader(disk->saved->GetState().is_read_only && !HasReader(name.volume_id));
     const Status status = co_await router_.EndAttachment(
         name.volume_name, disk->saved->GetSessionKey(), disk->saved, disk->layout);
     if (status) break;

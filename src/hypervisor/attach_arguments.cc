@@ -75,7 +75,8 @@ std::string DiskAttachment::GetExportName() const {
   return ExportName{.volume_name = volume_name,
                     .access = access,
                     .volume_id = has_id_in_name ? volume_id : 0,
-                    .attachment_name = attachment_name}
+                    .attachment_name = attachment_name,
+                    .attachment_id = front_end == FrontEnd::kNbd ? attachment_id : 0}
       .Format();
 }
 

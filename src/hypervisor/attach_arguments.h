@@ -22,6 +22,7 @@ struct DiskAttachment {
   FrontEnd front_end = FrontEnd::kVhostUser;
   Address address;              // The vhost-user socket or the NBD server.
   std::string attachment_name;  // Of a named attachment, which needs `has_id_in_name`. Or empty.
+  uint64_t attachment_id = 0;   // See ExportName. The path of a vhost-user socket omits it.
 
   bool IsReadOnly() const { return access != ExportAccess::kReadWrite; }
   std::string GetExportName() const;

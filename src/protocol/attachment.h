@@ -48,7 +48,10 @@ struct GuestState {
   static void VisitFields(auto& self, auto& visit) { visit(self.attachment_id, self.versions); }
 };
 
-// One VM process or one named attachment that uses the volume.
+// No attachment has this name. See Holder::IsReaderGroup.
+inline constexpr std::string_view kReaderGroupName = "+readers";
+
+// One VM process, one named attachment or one reader group that uses the volume.
 struct Holder {
   uint64_t attachment_id = 0;  // The source and the destination of a migration have the same one.
   std::string gateway_name;
@@ -58,6 +61,10 @@ struct Holder {
   // Nonzero for a successor, which remains a holder when a holder with this attachment id writes.
   uint64_t predecessor_id = 0;
   bool waits_for_predecessor = false;  // The successor writes only after its predecessor has left.
+
+  // Whether it stands for the read-only VMs of its gateway that have no entry of their own.
+  bool IsReaderGroup() const { return name == kReaderGroupName; }
+  bool IsNamedAttachment() const { return !vm && !IsReaderGroup(); }
 
   bool operator==(const Holder&) const = default;
   static void VisitFields(auto& self, auto& visit) {

@@ -85,7 +85,7 @@ class HolderWriter final : public StandbyWriter {
       needs_attach_ |= is_unclaimed && MayKeepEpoch(attachments.holders, *own);
     } else {
       // The attach joins again, or finds the reason for the refusal.
-      may_read = IsUnrecordedReader(record, request_);
+      may_read = IsUnrecordedReader(record, GetOptions().owner_name, request_);
       needs_attach_ |= !may_read || (is_unclaimed && !record.attachments);
     }
     ScheduleUpdate();

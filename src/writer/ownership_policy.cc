@@ -38,6 +38,13 @@ bool IsNearlyFull(const OwnershipRecord& record) {
          GetEncodedSize(record) > kMaxEncodedOwnershipSize - kReservedSize;
 }
 
+const Holder* FindReaderGroup(const Attachments& attachments, const std::string& gateway_name) {
+  const auto found = std::ranges::find_if(attachments.holders, [&](const Holder& holder) {
+    return holder.IsReaderGroup() && holder.gateway_name == gateway_name;
+  });
+  return found == attachments.holders.end() ? nullptr : &*found;
+}
+
 // Applies the rules to one session.
 class Decider {
  public:
@@ -232,10 +239,7 @@ class Decider {
       if (record_.legacy.has_had_read_only_vm) decision_.contention_rule = ContentionRule::kSkip;
       return {};
     }
-    if (candidate.vm && candidate.is_read_only && !is_migration && IsNearlyFull(record_)) {
-      decision_.needs_epoch = decision_.keeps_epoch = false;
-      return {};
-    }
+    if (candidate.vm && candidate.is_read_only && JoinReaderGroup(is_migration)) return {};
     // Only the claims show whether a volume without holders has a client.
     if (!holders_.empty() || (candidate.is_read_only && record_.legacy.has_had_read_only_vm)) {
       decision_.contention_rule = ContentionRule::kDisplace;
@@ -243,6 +247,27 @@ class Decider {
     holders_.push_back(candidate);
     if (!session_.command) AdmitRequests(candidate);
     return {};
+  }
+
+  // Returns false if the reader gets an entry of its own instead.
+  bool JoinReaderGroup(bool is_migration) {
+    if (holders_.size() < 2 || GetEncodedSize(record_) <= kMaxEncodedOwnershipSize / 2)
+      return false;
+    if (FindReaderGroup(attachments_, session_.gateway_name) != nullptr) {
+      decision_.needs_epoch = state_.may_be_uncommitted;
+    } else if (!IsNearlyFull(record_)) {
+      holders_.push_back({.attachment_id = session_.id,
+                          .gateway_name = session_.gateway_name,
+                          .is_read_only = true,
+                          .name = std::string(kReaderGroupName)});
+    } else if (is_migration) {
+      return false;
+    } else {
+      decision_.needs_epoch = false;
+    }
+    decision_.keeps_epoch = false;
+    decision_.contention_rule = ContentionRule::kDisplace;
+    return true;
   }
 
   Admission Resume(const HolderRequest& request) {
@@ -323,7 +348,16 @@ class Decider {
                   name_, gateway_name);
   }
 
-  Admission Apply(const LeaveCommand& /*command*/) { return RemoveWithoutVersion(FindOwn()); }
+  Admission Apply(const LeaveCommand& /*command*/) {
+    const Holder* group = FindReaderGroup(attachments_, session_.gateway_name);
+    if (group == nullptr || !session_.holder.value_or(HolderRequest()).is_last_reader) {
+      return RemoveWithoutVersion(FindOwn());
+    }
+    RemoveHolders([copy = *group](const Holder& holder) { return holder == copy; });
+    Admission removed = RemoveWithoutVersion(FindOwn());
+    decision_.contention_rule = ContentionRule::kDisplace;
+    return removed;
+  }
 
   // A named attachment cannot join again, so it is fenced without a new version.
   Admission Apply(const DeleteAttachmentCommand& command) {
@@ -408,7 +442,7 @@ class Decider {
   }
 
   std::unexpected<Refusal> RefuseFor(const Holder& holder) const {
-    if (!holder.vm) {
+    if (holder.IsNamedAttachment()) {
       return Refuse(RefusalReason::kInUse,
                     "volume {} is attached by {}; once its client has stopped, `walbd attachment "
                     "delete` ends that attachment",
@@ -464,9 +498,11 @@ const Holder* FindOwnHolder(const Attachments& attachments, const std::string& g
   return found == attachments.holders.end() ? nullptr : &*found;
 }
 
-bool IsUnrecordedReader(const OwnershipRecord& record, const HolderRequest& request) {
+bool IsUnrecordedReader(const OwnershipRecord& record, const std::string& gateway_name,
+                        const HolderRequest& request) {
   return request.vm && request.is_read_only && !record.IsFencedWithoutVersion(*request.vm) &&
-         (record.legacy.has_had_read_only_vm || IsNearlyFull(record)) &&
+         (record.legacy.has_had_read_only_vm || IsNearlyFull(record) ||
+          (record.attachments && FindReaderGroup(*record.attachments, gateway_name) != nullptr)) &&
          HasVersion(request.guest, record.GetVersion());
 }
 

@@ -82,10 +82,12 @@ OwnershipResult DecideOwnership(const VolumeLayout& layout, const OwnershipSessi
 const Holder* FindOwnHolder(const Attachments& attachments, const std::string& gateway_name,
                             const HolderRequest& request);
 
-// A record of format version 3 has no entry for a read-only VM, and a later one has room for about
-// 50. Returns whether `request` is a reader that `record` omits, and whose guest is current. Such a
-// reader keeps no writer out, but it notices the writer's version.
-bool IsUnrecordedReader(const OwnershipRecord& record, const HolderRequest& request);
+// Returns whether `request` is a reader that has no entry of its own in `record`, and whose guest
+// is current. Once a record is half full, the reader group of `gateway_name` keeps writers out for
+// it. A full record, or one of format version 3, keeps none out, but the reader notices their
+// version.
+bool IsUnrecordedReader(const OwnershipRecord& record, const std::string& gateway_name,
+                        const HolderRequest& request);
 
 // Whether `own` keeps an epoch beside `holders` without having written. Two holders that did so
 // while one of them may write would wait for each other.

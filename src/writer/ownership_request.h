@@ -34,6 +34,8 @@ struct HolderRequest {
   bool is_read_only = false;  // Of a VM. The session of a read-only holder must get no write.
   GuestState guest;           // Of a VM. Its `attachment_id` is nonzero for every `origin`.
   GuestOrigin origin = GuestOrigin::kKnown;
+  // With LeaveCommand: no other VM of the gateway reads the volume, so its reader group leaves too.
+  bool is_last_reader = false;
 };
 
 // Removes the session's own VM from the holders.

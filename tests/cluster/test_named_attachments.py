@@ -12,6 +12,7 @@ from harness.cluster import BLOCK_SIZE
 from harness.processes import assert_fails
 from harness.raw_nbd import RawNbdClient, connect_to_gateway
 from harness.scripted_vm import get_start_error
+from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2, nbd_tcp=True)
 
@@ -158,6 +159,21 @@ def test_fenced_vm_does_not_return_under_a_later_attachment_of_its_name(hosts):
     vm = hosts.start_vm(options=["--attachment", "job"])
     assert vm.read(0) == "a"
     vm.write(0, "b")
+
+
+@on_nbd
+def test_uri_does_not_reach_a_later_attachment_of_its_name(hosts):
+    create_attachment(hosts, "job")
+    old_uri = hosts.get_uri("--attachment", "job", "--tcp")
+    with connect(old_uri) as handle:
+        handle.pwrite(OLD_CONTENT, 0)
+    run_attachment(hosts, "delete", "job")
+    create_attachment(hosts, "job")
+    with pytest.raises(nbd.Error), connect(old_uri):
+        pass
+    hosts.cluster.wait_until(
+        lambda: not hosts.is_plain_client_refused("--attachment", "job", "--tcp"),
+        "the later attachment is served")
 
 
 @on_nbd

@@ -56,7 +56,7 @@ Json DescribeHolders(const VolumeStatus& volume) {
     elements.push_back(
         {{"gateway", holder.gateway_name},
          {"process_id", holder.vm ? Json(holder.vm->process_id) : Json()},
-         {"name", holder.vm ? Json() : Json(holder.name)},
+         {"name", holder.IsNamedAttachment() ? Json(holder.name) : Json()},
          {"read_only", holder.is_read_only},
          {"connected", has_claim || holders.size() == 1 ? Json(has_claim) : Json()}});
   }

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "admin/attachment_id.h"
 #include "cli/cluster_command.h"
 #include "cli/volume/commands.h"
 #include "config/config_text.h"
@@ -244,6 +245,9 @@ Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::strin
                       .has_id_in_name = true,
                       .front_end = front_end,
                       .attachment_name = attachment_name};
+  const Result<uint64_t> id = client.Run(FindExportedAttachmentId, volume_name, attachment_name);
+  if (!id) return std::unexpected(id.error());
+  disk.attachment_id = *id;
   // The gateway then ties the name to the id when the VM first connects.
   if (front_end == FrontEnd::kVhostUser && attachment_name.empty() &&
       !vhost_user::GetSocketPath(gateway->vhost_user_directory, disk.GetExportName())) {

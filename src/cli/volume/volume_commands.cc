@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/attachment_id.h"
 #include "admin/replica_discard.h"
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
@@ -167,11 +168,15 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<uint64_t> attachment_id =
+      client.Run(FindExportedAttachmentId, arguments.name, arguments.attachment_name);
+  if (!attachment_id) return std::unexpected(attachment_id.error());
   const Result<std::string> uri =
       client.GetVolumeUri({.volume_name = arguments.name,
                            .access = arguments.access,
                            .attachment_name = arguments.attachment_name,
-                           .snapshot_name = arguments.snapshot_name},
+                           .snapshot_name = arguments.snapshot_name,
+                           .attachment_id = *attachment_id},
                           arguments.gateway_name, arguments.requires_tcp);
   if (!uri) return std::unexpected(uri.error());
   PrintResult({{"uri", *uri}}, *uri + "\n");

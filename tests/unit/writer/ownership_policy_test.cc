@@ -269,6 +269,29 @@ TEST_F(OwnershipPolicyTest, SessionDoesNotContinueUnderALaterAttachmentOfItsName
   EXPECT_EQ(Apply(session), RefusalReason::kUnknownName);
 }
 
+TEST_F(OwnershipPolicyTest, ReadersBeyondTheCapacityOfTheRecordKeepWritersOut) {
+  constexpr uint32_t kReaderCount = 100;
+  const auto make_reader = [](const std::string& gateway_name, uint32_t id) {
+    return MakeVm(gateway_name, id, {id, {kFirstVersion}}, /*is_read_only=*/true);
+  };
+  StartSource();
+  Leave(source_);
+  for (uint32_t id = 1; id <= kReaderCount; ++id) Commit(make_reader("a", id));
+  OwnershipSession last_reader = make_reader("b", kReaderCount + 1);
+  Commit(last_reader);
+  for (uint32_t id = 1; id <= kReaderCount; ++id) {
+    OwnershipSession reader = make_reader("a", id);
+    if (reader.holder) reader.holder->is_last_reader = id == kReaderCount;
+    Leave(reader);
+  }
+  EXPECT_EQ(Apply(MakeVm("a", 200, {200})), RefusalReason::kInUse);
+  EXPECT_THAT(message_, HasSubstr("b (read-only VMs)"));
+  EXPECT_TRUE(IsUnrecordedReader(state_.record, "b", last_reader.holder.value_or(HolderRequest())));
+  if (last_reader.holder) last_reader.holder->is_last_reader = true;
+  Leave(last_reader);
+  EXPECT_THAT(ListGateways(), IsEmpty());
+}
+
 TEST_F(OwnershipPolicyTest, RecordNeverExceedsItsSizeLimit) {
   RefusalReason reason = RefusalReason::kNone;
   for (uint64_t id = 1; id < 200 && reason == RefusalReason::kNone; ++id) {
