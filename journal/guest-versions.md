@@ -1,5 +1,7 @@
 # A guest carries its volume's version
 
+[A later entry](loaded-guests.md) extends the check to holders that load a snapshot, and to named attachments.
+
 ## Problem
 
 Release 0.3 inferred who a VM was, and whether it had migrated, from `/proc`, timers and ring indexes. The

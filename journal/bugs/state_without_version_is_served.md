@@ -1,25 +1,20 @@
-# A state without a version is served after another writer
+# A state without a version reads an NBD disk after another writer
 
 Status: open
 
 Found by a model in [the independent check](../promise-check.md#attachments), on QEMU 7.2 and 10.
 
-**Symptom.** A guest is saved without the `dbus-vmstate` object, and another client then writes its volume. Two ways of loading that state break P7,
-also if the new QEMU has the object:
+**Symptom.** A guest is saved without the `dbus-vmstate` object, and another client writes its volume. Restored with `-incoming` into a QEMU that has the object, the
+guest reads its NBD disk, and holds nothing. Its writes are refused. The same holds for an NBD disk that is later plugged into that VM. `snapshot-load` of such a state is
+not noticed on NBD.
 
-| Front end | Load | The outdated guest |
-|---|---|---|
-| vhost-user | The monitor's `loadvm` or `snapshot-load`, in a QEMU whose booted guest has used the disk | Reads and writes |
-| NBD | `-incoming`, without an unverified handover | Reads. Its writes are refused. |
+**Cause.** QEMU calls no `Load` for such a state. The gateway serves reads until `Load`, because QEMU itself reads an NBD disk before that call.
 
-With vhost-user, `-loadvm` and `-incoming` on the command line give such a guest no access.
+**Fix.** On vhost-user, where `loadvm` let the guest read and write, the gateway now notices the load: QEMU asks for a new in-flight region only after a reset, and a
+driver then starts with empty rings. Rings that have been used, with no token since the last stop, outdate the guest. For NBD no signal was found. QEMU's own reads cover
+a whole pflash image, so no range or count separates them from the guest's, and a time limit would pass a fast restore and fail a slow start.
 
-**Cause.** By reading, QEMU calls no `Load` for a state without the object. In the first case the process is already a holder, and only its queues restart. In the second, the gateway
-serves reads until `Load`, because QEMU itself reads an NBD disk before that call.
+**Cost.** On vhost-user, `loadvm` of a state without the object needs an unverified handover, even if nothing has written.
 
-**Why it is open.** It was found after the code freeze of release 0.4, and no fix was tried.
-
-**What to do.** Run `walbd domain enable-vmstate` before saving a guest or taking an internal snapshot. Load an earlier state only if nothing has written its volumes since.
-
-**Tests.** `test_snapshot_without_a_version_is_refused_after_another_writer` and `test_restored_guest_without_a_version_does_not_read_after_another_writer`
-in `tests/cluster/test_vm_unchecked_states.py`, which are expected to fail.
+**Test.** `test_snapshot_without_a_version_is_refused_after_another_writer` in `tests/cluster/test_vm_unchecked_states.py`.
+`test_restored_guest_without_a_version_does_not_read_after_another_writer` is expected to fail.

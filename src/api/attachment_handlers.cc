@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/attachment_id.h"
 #include "api/handlers.h"
 #include "controller/assessment.h"
 #include "controller/command_scope.h"
@@ -17,7 +18,6 @@ constexpr const char* kLibvirtTargetDevice = "vdb";
 Json FormatNbdDisk(DiskAttachment disk, const GatewayRecord& gateway) {
   const Result<Address> address = FindNbdAddress(gateway, disk);
   if (!address) return nullptr;
-  disk.front_end = FrontEnd::kNbd;
   disk.address = *address;
   return {{"qemu_arguments", MakeQemuArguments(disk, /*memory_bytes=*/0)},
           {"libvirt_xml", FormatLibvirtDisk(disk, kLibvirtTargetDevice)}};
@@ -25,6 +25,7 @@ Json FormatNbdDisk(DiskAttachment disk, const GatewayRecord& gateway) {
 
 Json FormatVhostUserDisk(DiskAttachment disk, const GatewayRecord& gateway) {
   if (gateway.vhost_user_directory.empty()) return nullptr;
+  disk.front_end = FrontEnd::kVhostUser;
   const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, disk.GetExportName());
   if (!path) return nullptr;
   disk.address = {.unix_path = *path};
@@ -42,7 +43,9 @@ Json FormatAttachment(const VolumeLayout& layout, const Holder& holder,
       .volume_id = layout.volume_id,
       .access = is_read_only ? ExportAccess::kReadOnly : ExportAccess::kReadWrite,
       .has_id_in_name = true,
-      .attachment_name = holder.name};
+      .front_end = FrontEnd::kNbd,
+      .attachment_name = holder.name,
+      .attachment_id = holder.attachment_id};
   Json uris = Json::array();
   for (const std::string& address : gateway.nbd_addresses) {
     if (ParseAddress(address)) uris.push_back(FormatNbdUri(address, disk.GetExportName()));
@@ -63,6 +66,9 @@ Task<Result<Json>> DescribeAttachment(ClusterAccess cluster, const VolumeLayout&
   const Result<GatewayRecord> gateway = co_await catalog.GetGateway(holder.gateway_name);
   if (!gateway && gateway.error().code != ErrorCode::kNotFound)
     co_return std::unexpected(gateway.error());
+  const Result<bool> has_id = co_await MayExportAttachmentIds(cluster);
+  if (!has_id) co_return std::unexpected(has_id.error());
+  if (!*has_id) holder.attachment_id = 0;
   co_return FormatAttachment(layout, holder, gateway.value_or(GatewayRecord()));
 }
 
@@ -77,7 +83,7 @@ Task<Result<Json>> ListAttachments(const Call& call) {
   Json list;
   list["attachments"] = Json::array();
   for (const Holder& holder : volume->ownership.ListHolders()) {
-    if (holder.vm) continue;
+    if (!holder.IsNamedAttachment()) continue;
     Result<Json> attachment =
         co_await DescribeAttachment(call.cluster, volume->record.layout, holder);
     if (!attachment) co_return attachment;
@@ -98,14 +104,18 @@ Task<Result<Json>> GetAttachment(const Call& call) {
 
 Task<Result<Json>> PutAttachment(const Call& call) {
   const nlohmann::json& body = call.request.body;
-  const Holder holder{.gateway_name = body.at("gateway"),
-                      .is_read_only = body.value("read_only", false),
-                      .name = call.GetName("attachment")};
+  Holder holder{.gateway_name = body.at("gateway"),
+                .is_read_only = body.value("read_only", false),
+                .name = call.GetName("attachment")};
   const CreateAttachmentOperation operation{
       call.GetName("volume"),
       {holder.name, holder.gateway_name, holder.is_read_only, body.value("predecessor", "")}};
   const Result<VolumeLayout> layout = co_await ExecuteOperation(call.cluster, operation);
   if (!layout) co_return std::unexpected(layout.error());
+  const Result<uint64_t> id =
+      co_await FindExportedAttachmentId(call.cluster, layout->name, holder.name);
+  if (!id) co_return std::unexpected(id.error());
+  holder.attachment_id = *id;
   co_return co_await DescribeAttachment(call.cluster, *layout, holder);
 }
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <functional>
 #include <tuple>
@@ -68,17 +69,21 @@ bool VmRegistry::HasUnverifiedHandover(const VolumeLayout& layout) const {
   return handover.is_unverified && handover.destination_name == options_.gateway_name;
 }
 
-// A destination has the object in its command line. A process that got it through its monitor has
-// `-incoming` from an earlier migration. Should it load a token after all, that is checked too.
+// A destination has the object in its command line, so a process that got it through its monitor
+// has
+// `-incoming` from an earlier migration. Only a guest starts a queue. A later token is checked too.
 void VmRegistry::ClearIncomingAfterArrival(VmProcess& process) const {
-  if (!process.file->GetState().is_incoming || !UpdateRelayState(process) ||
-      !monitor_.ReadCommandLine(process.vm.process_id)
-           .value_or(CommandLine())
-           .lacks_vmstate_object) {
-    return;
+  const ProcessState current = process.file->GetState();
+  if (!current.is_incoming || !UpdateRelayState(process)) return;
+  const auto has_started = [](const auto& entry) {
+    return entry.second.has_running_queues || entry.second.stop_count > 0;
+  };
+  const Result<CommandLine> command_line = monitor_.ReadCommandLine(process.vm.process_id);
+  if (std::ranges::any_of(current.devices, has_started) ||
+      (command_line && command_line->lacks_vmstate_object)) {
+    std::ignore = process.file->Update(SaveMode::kBestEffort,
+                                       [](ProcessState& state) { state.is_incoming = false; });
   }
-  std::ignore = process.file->Update(SaveMode::kBestEffort,
-                                     [](ProcessState& state) { state.is_incoming = false; });
 }
 
 Status VmRegistry::CheckTokenCanArrive(const VmProcess& process, const VolumeLayout& layout) const {

@@ -133,6 +133,15 @@ TEST_F(VmMigrationTest, ProcessThatGotTheObjectAfterItsArrivalJoinsAtAHotPlug) {
   EXPECT_THAT(ListHolders(), ElementsAre(3));
 }
 
+TEST_F(VmMigrationTest, ProcessWhoseGuestHasStartedAQueueJoinsAtAHotPlug) {
+  processes.Exit(1);
+  simulation.RunFor(1s);
+  const auto device = registry->OpenDeviceRecord({"other", 3, /*is_vhost_user=*/true}).value();
+  device->SetQueuesRunning(true);
+  EXPECT_TRUE(Open(3));
+  EXPECT_THAT(ListHolders(), ElementsAre(3));
+}
+
 TEST_F(VmMigrationTest, UnwritableStateDirectoryLosesNoState) {
   const auto destination = Open(3);
   const std::filesystem::path moved_directory = root / "moved";
