@@ -15,11 +15,14 @@ A command or an API request can be paused at any step, while others repeat it, w
 A rollback spans both registers: etcd obliges a controller to finish it, and only the replicas know whether a client has written. `BeginRollback` therefore
 records twice, with an epoch in between.
 
+`PausePointTest` found two paths that the first version of these rules missed. A creation that fell back to a fresh survey built a `ClusterAccess` without the
+scope, and `GetVolumeStatus` read the record again by name, so an attachment command could reach a new volume.
+
 ## Options that were rejected
 
 - **A request id or a version from the client.** No existing client sends one, so the default would stay unsafe.
 - **Dropping a request whose connection is closed on arrival.** A pause can fall after that check.
-- **A maximum age.** A frozen machine does not know for how long it was frozen, nor for how long the request was in the network.
+- **A maximum age for requests.** A frozen machine does not know for how long it was frozen, nor for how long the request was in the network.
 - **Trusting the socket's state.** A partition also delays the client's close. Unless the API listens only on loopback, the controller sends an empty TLS record,
   which an open socket acknowledges and a closed one resets. The NBD server uses the same probe.
 - **One record for a rollback, void if the volume's version has changed.** A takeover or a forced recovery also changes the version, and would expose a partly
@@ -30,5 +33,6 @@ records twice, with an epoch in between.
 
 - A request whose client has left, and that nobody repeats, may still commit once on the unchanged state. Its client was told nothing else.
 - A command that is paused before it has read its volume cannot be told from one that starts later.
-- A command has no connection to confirm. Until it exits, it may still make its own change on its own volume, such as a grant that was repeated and then ended.
-  It never discards a write, or deletes a later snapshot of the same name. Kill a command before giving up on it.
+- A command has no connection to confirm. `SuspensionWatch` assumes that its operator has given up once the process has not run for 10 s. After a shorter pause,
+  or on a machine whose clock stopped too, it may still make its own change on its own volume, such as a grant that was repeated and then ended. It discards no
+  write from after its inspection, and deletes no later snapshot of the same name. Kill a command before giving up on it.

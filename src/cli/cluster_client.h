@@ -9,6 +9,7 @@
 
 #include "admin/audit_batch.h"
 #include "admin/operations.h"
+#include "admin/suspension_watch.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "config/config.h"
@@ -47,6 +48,8 @@ class ClusterClient {
   // Makes a change of admin/operations.h.
   auto Execute(const auto& operation) {
     CommandScope scope = scope_.value_or(CommandScope());
+    SuspensionWatch watch(*loop_);
+    scope.check_requester = watch.MakeCheck();
     ClusterAccess cluster = GetAccess();
     cluster.scope = &scope;
     return loop_->RunTask(ExecuteOperation(cluster, operation));

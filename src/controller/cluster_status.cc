@@ -186,7 +186,7 @@ Task<> ReassessVolume(ClusterAccess cluster, const Topology& topology, VolumeSta
   for (int round = 0; round < kMaxReassessmentRounds && MayBeChangingLayout(volume); ++round) {
     co_await Sleep(cluster.stores.GetLoop(), round * kReassessmentBackoff);
     const Result<VolumeRecord> record = co_await catalog.GetVolume(volume.record.layout.name);
-    if (!record) co_return;
+    if (!record || record->layout.volume_id != volume.record.layout.volume_id) co_return;
     SurveyRequests requests = RequestMembers(record->layout);
     Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
     co_await ConfirmFollowers(cluster.stores, topology, survey);

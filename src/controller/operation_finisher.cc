@@ -64,7 +64,8 @@ Task<> OperationFinisher::Finish(Operation operation, VolumeLayout layout) {
   Status status;
   std::string_view subject;
   if (operation.kind == Kind::kRollback) {
-    subject = "rollback";
+    const bool is_confirmed = layout.settings.rollback.value_or(Rollback()).IsConfirmed();
+    subject = is_confirmed ? "rollback" : "rollback without a change";
     status = co_await ResumeRollback(cluster, layout);
     if (status) loop.CountEvent("controller.rollback_resumed");
   } else if (operation.kind == Kind::kFlatten) {
@@ -77,7 +78,7 @@ Task<> OperationFinisher::Finish(Operation operation, VolumeLayout layout) {
     if (status) loop.CountEvent("controller.snapshot_creation_ended");
   }
   if (status) {
-    spdlog::info("volume {}: finished its interrupted {}", layout.name, subject);
+    spdlog::info("volume {}: ended its interrupted {}", layout.name, subject);
   } else if (status.error().code != ErrorCode::kConflict) {
     spdlog::warn("volume {}: cannot finish its {}: {}", layout.name, subject,
                  status.error().message);

@@ -293,7 +293,8 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
     placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   }
   BatchingStore batching_store(cluster.metadata);
-  const ClusterAccess batching_cluster{batching_store, cluster.stores, cluster.layout_key};
+  const ClusterAccess batching_cluster{batching_store,    cluster.stores, cluster.layout_key,
+                                       cluster.requester, cluster.scope,  cluster.checks_requester};
   ParentConfirmer confirmer(cluster);
   const IndexedTask create_volume = [&](size_t index) {
     return AssignResult(

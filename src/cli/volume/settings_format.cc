@@ -16,7 +16,10 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
     parts.push_back((settings.clone.is_flattening ? "being flattened, clone of " : "clone of ") +
                     settings.clone.ancestors.front().volume_name);
   }
-  if (settings.rollback) parts.emplace_back("rollback incomplete");
+  if (settings.rollback) {
+    parts.emplace_back(settings.rollback->IsConfirmed() ? "rollback incomplete"
+                                                        : "rollback not started");
+  }
   if (settings.handover) parts.push_back("handover to " + settings.handover->destination_name);
   if (settings.unsettled_handover) {
     parts.push_back("unsettled handover to " + settings.unsettled_handover->destination_name);

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "controller/command_scope.h"
+#include "admin/suspension_watch.h"
 #include "metadata/keys.h"
 
 namespace walbd::sim {
@@ -70,7 +70,8 @@ void RequesterHost::StartCommand(const Command& command, std::optional<Status>& 
 bool RequesterHost::HasReadVolumeRecord() const { return store_->has_read_volume_record; }
 
 Task<> RequesterHost::RunCommand(Command command, std::optional<Status>& result) {
-  CommandScope scope;
+  SuspensionWatch watch(GetProcess());
+  CommandScope scope{.check_requester = watch.MakeCheck()};
   const ClusterAccess cluster{*store_, GetStoreClient(), kLayoutKey, nullptr, &scope};
   result = co_await command(cluster);
 }
