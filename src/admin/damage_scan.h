@@ -10,10 +10,12 @@
 
 namespace walbd {
 
-// Reads every allocated block of `member`, which makes its store count the damaged ones. Returns
-// whether a block stays damaged or unreadable there although one of `peers` has it intact. All of
-// them can serve, and have resolved addresses. Fails with kUnavailable if one does not answer.
-Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, MemberStatus member,
-                                          std::vector<MemberStatus> peers);
+// Reads every allocated block of `member`, and what it has preserved for the snapshots of `layout`,
+// which makes its store count and repair the damaged ones. Returns whether a block stays damaged or
+// unreadable there although one of `peers` that can serve has it intact. A suspect peer only makes
+// the scan wait for the repair. All have resolved addresses. Fails with kUnavailable if one that
+// can serve does not answer.
+Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, const VolumeLayout& layout,
+                                          MemberStatus member, std::vector<MemberStatus> peers);
 
 }  // namespace walbd

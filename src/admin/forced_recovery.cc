@@ -9,6 +9,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
+#include "controller/clone_admin.h"
 #include "controller/kept_replicas.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
@@ -20,12 +21,32 @@
 namespace walbd {
 namespace {
 
+constexpr Duration kResyncEndTimeout = 60s;
+constexpr Duration kResyncPollInterval = 50ms;
+
 // The discarded replicas may have skipped generations too, in a `catalog rebuild` or a recovery
 // that etcd has lost, and only the clock is known to be ahead of those.
 uint64_t GetGenerationStep(uint64_t generation, std::chrono::milliseconds unix_time) {
   const auto clock_generation =
       static_cast<uint64_t>(std::clamp<int64_t>(unix_time.count(), 0, kMaxClockGeneration));
   return std::max(generation + kGenerationGap, clock_generation) - generation;
+}
+
+// Until then the survivor votes with the log from before its resync, which no writer may adopt.
+Task<Status> WaitUntilResyncEnds(StoreClient& client, Member survivor) {
+  EventLoop& loop = client.GetLoop();
+  GetStatusRequest request;
+  request.replica_ids.emplace(1, survivor.replica_id);
+  for (const TimePoint deadline = loop.GetTime() + kResyncEndTimeout; loop.GetTime() < deadline;) {
+    const Result<GetStatusReply> reply =
+        co_await CallIdempotent(client, survivor.store, request, kMutationTimeout);
+    if (!reply) co_return std::unexpected(reply.error());
+    if (std::ranges::any_of(reply->replicas, HasCompleteCopy)) co_return Status();
+    co_await Sleep(loop, kResyncPollInterval);
+  }
+  co_return MakeError(ErrorCode::kTimeout,
+                      "the replica at {} has not ended its resync; run force-recover again",
+                      survivor.store.address);
 }
 
 // Returns the record in state kRecovering, once its members have its layout.
@@ -53,12 +74,22 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);
   if (!record) co_return record;
   loop.CountEvent("controller.forced_recovery");
+  if (plan.restores_ancestors) {
+    ParentConfirmer confirmer(cluster);
+    const Status confirmed = co_await confirmer.ConfirmParent(record->layout, record->revision);
+    if (!confirmed) co_return std::unexpected(confirmed.error());
+  }
 
   // The survivor goes first, because it refuses if it has begun a resync since the plan.
-  const SetLayoutRequest request{plan.survivor.replica_id, record->layout, /*clear_suspect=*/true};
+  const SetLayoutRequest request{.replica_id = plan.survivor.replica_id,
+                                 .layout = record->layout,
+                                 .clear_suspect = true,
+                                 .accepts_mixed_blocks = plan.has_mixed_blocks};
   const Result<DoneReply> reply =
       co_await CallIdempotent(cluster.stores, plan.survivor.store, request, kMutationTimeout);
   if (!reply) co_return std::unexpected(reply.error());
+  const Status ended = co_await WaitUntilResyncEnds(cluster.stores, plan.survivor);
+  if (!ended) co_return std::unexpected(ended.error());
   co_await DeleteReplicas(cluster.stores, plan.incomplete_replicas, deletion);
   const MemberResults results =
       co_await CreateReplicas(cluster.stores, new_members, record->layout, /*needs_resync=*/true);
@@ -69,7 +100,16 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
 }  // namespace
 
 Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options) {
-  if (plan.unfenced_client_reason.empty() || options.is_client_stopped) return {};
+  if (options.is_client_stopped) return {};
+  // A running writer compares only the logs, and keeps its ancestors.
+  if (plan.has_mixed_blocks || plan.restores_ancestors) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "a running client of volume {} might not notice that its content changes. Stop "
+        "the volume's client or power off its host, then pass --client-stopped",
+        plan.record.layout.name);
+  }
+  if (plan.unfenced_client_reason.empty()) return {};
   return MakeError(
       ErrorCode::kUnavailable,
       "a client could keep writing to the discarded replicas of volume {}, because {}. "
@@ -85,6 +125,8 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
   if (fresh_plan->record != plan.record || fresh_plan->survivor != plan.survivor ||
       fresh_plan->survivor_position < plan.survivor_position ||
+      fresh_plan->has_mixed_blocks != plan.has_mixed_blocks ||
+      fresh_plan->lost_snapshot_ids != plan.lost_snapshot_ids ||
       fresh_plan->incomplete_replicas.size() > plan.incomplete_replicas.size()) {
     co_return MakeError(ErrorCode::kConflict,
                         "the replicas of volume {} have changed; run force-recover again",

@@ -3,7 +3,10 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
+#include "admin/survivor_layout.h"
 #include "admin/survivor_selection.h"
 #include "controller/admin.h"
 #include "controller/assessment.h"
@@ -111,20 +114,25 @@ std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
 }
 
 std::string DescribeLog(const MemberStatus& member) {
-  if (!member.replica || !HasCompleteCopy(*member.replica)) return "";
-  const LogPosition position = member.replica->last_position;
+  if (!member.replica || !HasCompleteBlocks(*member.replica)) return "";
+  const LogPosition position = GetContentPosition(*member.replica);
   return fmt::format(" (its log ends at epoch {}, seq {})", position.epoch, position.seq);
 }
 
-std::string DescribePlan(const VolumeStatus& volume,
-                         const std::vector<MemberStatus>& former_members,
-                         const MemberStatus& survivor) {
+std::string DescribeSurvivor(const VolumeStatus& volume, const MemberStatus& survivor) {
   const VolumeLayout& layout = volume.record.layout;
-  const LogPosition position = survivor.replica->last_position;
+  const LogPosition position = HasMixedBlocks(*survivor.replica)
+                                   ? survivor.replica->last_position
+                                   : GetContentPosition(*survivor.replica);
   std::string text = fmt::format(
       "Volume {} will have the content of its replica on {}, whose log ends at epoch {}, seq {}.\n"
       "Every later write is lost, even if it was acknowledged.\n",
       layout.name, survivor.node_name, position.epoch, position.seq);
+  if (HasMixedBlocks(*survivor.replica)) {
+    text +=
+        "That replica was in the middle of a resync, so some of its blocks are newer. The volume "
+        "never had this content as a whole, and its file system may need a repair.\n";
+  }
   if (layout.FindMember(survivor.member.replica_id) == nullptr) {
     text += "That replica is no longer a member, so it may be far behind.\n";
   }
@@ -144,21 +152,68 @@ std::string DescribePlan(const VolumeStatus& volume,
         "blocks fails until they are overwritten. To lose that write and all later ones instead, "
         "stop that replica's node first.\n";
   }
-  text += "These replicas are discarded, even if they return with newer data:\n";
-  for (const MemberStatus& member : volume.members) {
-    if (&member != &survivor) {
-      text += fmt::format("  {}{}\n", DescribeMember(member), DescribeLog(member));
-    }
+  if (const uint64_t count = survivor.replica->damaged_snapshot_count; count > 0) {
+    text += fmt::format(
+        "That replica has {} incomplete or damaged snapshots. Their damaged blocks are lost.\n",
+        count);
   }
-  for (const MemberStatus& member : former_members) {
-    if (&member == &survivor) continue;
-    text += fmt::format("  the former member on {}{}\n", member.node_name, DescribeLog(member));
-  }
-  text += "Any other complete replica that returns is kept, and `walbd status` reports it.\n";
   if (HasMemberOnFailedStore(volume)) {
     text.insert(0, "Restart the node of the failed store first: that may restore every write.\n");
   }
-  return text + "Stop the volume's client first, and check its file system afterwards.\n";
+  return text;
+}
+
+// A replica that does not answer may have any snapshot.
+bool MayHaveLostSnapshot(const std::optional<ReplicaStatus>& replica, const RecoveryPlan& plan) {
+  return std::ranges::any_of(plan.lost_snapshot_ids, [&replica](uint64_t snapshot_id) {
+    return !replica || (HasCompleteBlocks(*replica) && !replica->LacksSnapshot(snapshot_id));
+  });
+}
+
+void ListDiscardedReplicas(const VolumeStatus& volume,
+                           const std::vector<MemberStatus>& former_members, RecoveryPlan& plan) {
+  std::string discarded_text;
+  std::string kept_text;
+  for (const std::vector<MemberStatus>* replicas : {&volume.members, &former_members}) {
+    for (const MemberStatus& member : *replicas) {
+      const bool is_survivor = member.member.replica_id == plan.survivor.replica_id;
+      const bool is_kept = !is_survivor && MayHaveLostSnapshot(member.replica, plan);
+      if (!is_kept) plan.listed_replica_ids.push_back(member.member.replica_id);
+      if (is_survivor) continue;
+      (is_kept ? kept_text : discarded_text) +=
+          fmt::format("  {}{}\n",
+                      replicas == &former_members ? "the former member on " + member.node_name
+                                                  : DescribeMember(member),
+                      DescribeLog(member));
+    }
+  }
+  if (!discarded_text.empty()) {
+    plan.description +=
+        "These replicas are discarded, even if they return with newer data:\n" + discarded_text;
+  }
+  if (!kept_text.empty()) {
+    plan.description +=
+        "These replicas may have a lost snapshot, so they are kept until "
+        "`walbd volume discard-kept`:\n" +
+        kept_text;
+  }
+  plan.description +=
+      "Any other complete replica that returns is kept, and `walbd status` reports it.\n"
+      "Stop the volume's client first, and check its file system afterwards.\n";
+}
+
+Error DescribeMissingSurvivor(const VolumeStatus& volume, std::vector<MemberStatus> replicas) {
+  replicas.insert(replicas.end(), volume.members.begin(), volume.members.end());
+  Error error{ErrorCode::kUnavailable, fmt::format("no complete copy of volume {} answers: {}",
+                                                   volume.record.layout.name, volume.problem)};
+  for (const MemberStatus& member : replicas) {
+    if (!member.replica || !HasMixedBlocks(*member.replica)) continue;
+    error.message += fmt::format(
+        ". If no other disk can return, `--from {:016x}` keeps the partly resynced replica on {}, "
+        "whose blocks are from different times",
+        member.member.replica_id, member.node_name);
+  }
+  return error;
 }
 
 // Half-copied replicas are deleted first, so `survey` is changed to count their space as free.
@@ -171,7 +226,10 @@ Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey
     const bool is_deleted_suspect =
         deletes_suspect_copies && replica.state == ReplicaState::kSuspect && !replica.is_diverged;
     return replica.volume_id == layout.volume_id &&
-           (!HasCompleteCopy(replica) || is_deleted_suspect);
+           replica.replica_id != plan.survivor.replica_id &&
+           (!HasCompleteCopy(replica) || is_deleted_suspect) &&
+           !MayHaveLostSnapshot(replica, plan) &&
+           (!replica.has_logged_blocks || GetContentPosition(replica) <= plan.survivor_position);
   };
   for (auto& [store_id, reply] : survey.replies) {
     if (!reply) continue;
@@ -183,26 +241,55 @@ Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey
       const bool is_suspect = replica.state == ReplicaState::kSuspect;
       StoreStatistics& statistics = reply->statistics;
       const uint64_t reserved_bytes =
-          GetReservationBytes(statistics, is_suspect ? replica.allocated_bytes : layout.size_bytes);
+          GetReservationBytes(statistics,
+                              is_suspect ? replica.allocated_bytes : layout.size_bytes) +
+          (is_suspect ? 0 : replica.snapshot_reserved_bytes);
       statistics.reserved_bytes -= std::min(statistics.reserved_bytes, reserved_bytes);
       statistics.allocated_bytes -= std::min(statistics.allocated_bytes, replica.allocated_bytes);
       if (statistics.replica_count > 0) --statistics.replica_count;
     }
     std::erase_if(reply->replicas, is_incomplete);
   }
-  const Result<std::vector<Member>> new_members =
-      Placer(topology, survey)
-          .PlaceReplicas(loop, {.size_bytes = layout.size_bytes,
-                                .replica_count = kReplicaCount - 1,
-                                .peer_store_ids = {plan.survivor.store.store_id},
-                                .purpose = PlacementPurpose::kRepair,
-                                .device_class = layout.settings.device_class});
+  PlacementRequest request{.size_bytes = layout.size_bytes,
+                           .replica_count = kReplicaCount - 1,
+                           .peer_store_ids = {plan.survivor.store.store_id},
+                           .purpose = PlacementPurpose::kRepair,
+                           .volume_id = layout.volume_id,
+                           .device_class = layout.settings.device_class};
+  Placer placer(topology, survey);
+  Result<std::vector<Member>> new_members = placer.PlaceReplicas(loop, request);
+  // The class cannot be changed without a quorum.
+  if (!new_members && !std::exchange(request.device_class, "").empty()) {
+    new_members = placer.PlaceReplicas(loop, request);
+    if (new_members) {
+      plan.description += fmt::format(
+          "Class {} has no room for two new replicas, so they may use other stores until it has.\n",
+          layout.settings.device_class);
+    }
+  }
   if (!new_members) {
     return MakeError(new_members.error().code, "cannot place new replicas of volume {}: {}",
                      layout.name, new_members.error().message);
   }
   for (const Member& member : *new_members) plan.new_stores.push_back(member.store);
   return {};
+}
+
+Task<Status> FetchAndMergeLayout(ClusterAccess cluster, const ReplicaStatus& survivor,
+                                 RecoveryPlan& plan) {
+  const Result<VolumeLayout> own_layout =
+      co_await FetchLayout(cluster.stores, plan.survivor, survivor.volume_id);
+  if (!own_layout) co_return std::unexpected(own_layout.error());
+  Result<std::vector<VolumeRecord>> records;
+  const VolumeSettings& settings = plan.record.layout.settings;
+  if (!settings.snapshots.records.empty() ||
+      own_layout->settings.clone.HasParent() != settings.clone.HasParent()) {
+    Catalog catalog(cluster.metadata);
+    records = co_await catalog.ListVolumes();
+  }
+  if (!records) co_return std::unexpected(records.error());
+  MergeSurvivorLayout(survivor, *own_layout, *records, plan);
+  co_return Status();
 }
 
 Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std::string source,
@@ -251,29 +338,34 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std
         name);
     co_return plan;
   }
-  if (survivor == nullptr) {
-    co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
-                        volume.problem);
-  }
+  if (survivor == nullptr)
+    co_return std::unexpected(DescribeMissingSurvivor(volume, former_members));
   plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
-  std::vector<MemberStatus> alternatives;
-  if (source.empty()) alternatives = ListAlternatives(volume, *topology, *survivor);
+  // The scan also makes a chosen survivor repair its blocks from the replicas that are discarded.
+  std::vector<MemberStatus> alternatives = ListAlternatives(volume, *topology, *survivor);
   std::vector<MemberStatus> candidates = alternatives;
   candidates.emplace_back(*survivor).member = plan.survivor;
+  std::ranges::copy(ListSuspectSources(volume, *topology, *survivor),
+                    std::back_inserter(candidates));
   const auto is_scanned = [&scans](const MemberStatus& member) {
-    return scans.contains(member.member.replica_id);
+    return !CanServe(member) || scans.contains(member.member.replica_id);
   };
-  if (!alternatives.empty() && !std::ranges::all_of(candidates, is_scanned)) {
+  if (candidates.size() > 1 && !std::ranges::all_of(candidates, is_scanned)) {
     const Result<ScanResults> new_scans =
         co_await ScanCandidates(cluster.stores, record->layout, std::move(candidates), scans);
     if (!new_scans) co_return std::unexpected(new_scans.error());
     co_return co_await MakePlan(cluster, name, source, *new_scans);  // With the stores' new counts.
   }
+  if (!source.empty()) alternatives.clear();
   const Status is_least_damaged =
       CheckSurvivorIsLeastDamaged(volume, *survivor, alternatives, scans);
   if (!is_least_damaged) co_return std::unexpected(is_least_damaged.error());
-  plan.survivor_position = survivor->replica->last_position;
-  plan.description = DescribePlan(volume, former_members, *survivor);
+  plan.survivor_position = GetContentPosition(*survivor->replica);
+  plan.has_mixed_blocks = HasMixedBlocks(*survivor->replica);
+  plan.description = DescribeSurvivor(volume, *survivor);
+  const Status merged = co_await FetchAndMergeLayout(cluster, *survivor->replica, plan);
+  if (!merged) co_return std::unexpected(merged.error());
+  ListDiscardedReplicas(volume, former_members, plan);
   plan.unfenced_client_reason = DescribeUnfencedQuorum(volume);
   if (const std::string silent_quorum = DescribeSilentQuorum(volume, *topology, survey);
       !silent_quorum.empty() && plan.unfenced_client_reason.empty()) {
@@ -285,12 +377,8 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std
   if (recovers_by_itself && plan.unfenced_client_reason.empty() && !source.empty()) {
     plan.unfenced_client_reason = "they have a quorum";
   }
-  for (const auto& replicas : {volume.members, former_members}) {
-    for (const MemberStatus& member : replicas) {
-      plan.listed_replica_ids.push_back(member.member.replica_id);
-    }
-  }
-  const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
+  const Status is_reservable =
+      CheckSurvivorReservation(*survivor, plan.record.layout.size_bytes, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());
   EventLoop& loop = cluster.stores.GetLoop();
   Status placed = PlaceNewReplicas(loop, *topology, survey, /*deletes_suspect_copies=*/false, plan);

@@ -25,15 +25,27 @@ std::vector<MemberStatus> ListFormerMembers(const VolumeLayout& layout, const To
   return former_members;
 }
 
+LogPosition GetContentPosition(const ReplicaStatus& replica) {
+  return replica.resync_commit_position.value_or(replica.last_position);
+}
+
+bool HasMixedBlocks(const ReplicaStatus& replica) {
+  return !HasCompleteBlocks(replica) && replica.resync_commit_position &&
+         replica.last_position.seq > 0;
+}
+
 const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates) {
   const auto get_rank = [](const MemberStatus& member) {
-    return std::tuple(member.replica->last_position, CanServe(member),
+    return std::tuple(GetContentPosition(*member.replica), CanServe(member),
+                      HasCompleteCopy(*member.replica),
                       UINT64_MAX - member.replica->deferred_block_count,
-                      UINT64_MAX - member.replica->damaged_block_count);
+                      UINT64_MAX - member.replica->damaged_block_count,
+                      SIZE_MAX - member.replica->missing_snapshot_ids.size(),
+                      UINT64_MAX - member.replica->damaged_snapshot_count);
   };
   const MemberStatus* best = nullptr;
   for (const MemberStatus& member : candidates) {
-    if (!member.replica || !HasCompleteCopy(*member.replica)) continue;
+    if (!member.replica || !HasCompleteBlocks(*member.replica)) continue;
     if (best == nullptr || get_rank(member) > get_rank(*best)) best = &member;
   }
   return best;
@@ -45,7 +57,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   const MemberStatus* former = FindBestCopy(former_members);
   if (member == nullptr || former == nullptr) return member != nullptr ? member : former;
   const bool is_former_better =
-      former->replica->last_position > member->replica->last_position &&
+      GetContentPosition(*former->replica) > GetContentPosition(*member->replica) &&
       former->replica->generation >= member->replica->committed_generation;
   return is_former_better ? former : member;
 }
@@ -57,7 +69,9 @@ Result<const MemberStatus*> FindChosenSurvivor(const VolumeStatus& volume,
   std::vector<std::string> choices;
   for (const std::vector<MemberStatus>* replicas : {&volume.members, &former_members}) {
     for (const MemberStatus& member : *replicas) {
-      if (!member.replica || !HasCompleteCopy(*member.replica)) continue;
+      if (!member.replica ||
+          !(HasCompleteBlocks(*member.replica) || HasMixedBlocks(*member.replica)))
+        continue;
       const std::string id = fmt::format("{:016x}", member.member.replica_id);
       if (source == id || source == member.node_name) matches.push_back(&member);
       choices.push_back(fmt::format("{} on {}", id, member.node_name));
@@ -84,14 +98,30 @@ std::vector<MemberStatus> ListAlternatives(const VolumeStatus& volume, const Top
   return alternatives;
 }
 
+std::vector<MemberStatus> ListSuspectSources(const VolumeStatus& volume, const Topology& topology,
+                                             const MemberStatus& survivor) {
+  std::vector<MemberStatus> sources;
+  if (!CanServe(survivor) || !volume.record.layout.FindMember(survivor.member.replica_id))
+    return sources;
+  for (const MemberStatus& member : volume.members) {
+    if (member.replica && member.replica->state == ReplicaState::kSuspect &&
+        HasCompleteCopy(*member.replica)) {
+      sources.emplace_back(member).member = topology.ResolveAddress(member.member);
+    }
+  }
+  return sources;
+}
+
 Task<Result<ScanResults>> ScanCandidates(StoreClient& client, const VolumeLayout& layout,
                                          std::vector<MemberStatus> candidates, ScanResults scans) {
   for (const MemberStatus& member : candidates) {
+    if (!CanServe(member)) continue;
     std::vector<MemberStatus> peers = candidates;
     std::erase_if(peers, [&](const MemberStatus& peer) { return peer.member == member.member; });
     spdlog::info("reading the replica of volume {} on {} to find its damaged blocks", layout.name,
                  member.node_name);
-    const Result<bool> scan = co_await ScanForExclusiveDamage(client, member, std::move(peers));
+    const Result<bool> scan =
+        co_await ScanForExclusiveDamage(client, layout, member, std::move(peers));
     if (!scan) {
       co_return MakeError(scan.error().code,
                           "{}. Run force-recover again, or stop that node to discard its replica",
@@ -116,6 +146,14 @@ Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatu
   };
   const auto other = std::ranges::min_element(alternatives, {}, get_count);
   if (get_count(*other) >= get_count(survivor) && !scans.at(survivor.member.replica_id)) return {};
+  if (get_count(survivor) == 0) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "the replica of volume {} on {} has damaged blocks of a snapshot that another replica has "
+        "intact. Run force-recover again once it has repaired them, or choose a replica with "
+        "--from",
+        volume.record.layout.name, survivor.node_name);
+  }
   return MakeError(
       ErrorCode::kConflict,
       "each of two replicas of volume {} may have blocks that the other lacks: {} has {} damaged "
@@ -125,20 +163,25 @@ Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatu
       other->node_name, other->replica->damaged_block_count, other->replica->deferred_block_count);
 }
 
-Status CheckSurvivorReservation(const MemberStatus& survivor, const Topology& topology,
-                                const Survey& survey) {
-  if (survivor.replica->state != ReplicaState::kSuspect) return {};
+Status CheckSurvivorReservation(const MemberStatus& survivor, uint64_t size_bytes,
+                                const Topology& topology, const Survey& survey) {
+  const ReplicaStatus& replica = *survivor.replica;
+  const bool is_suspect = replica.state == ReplicaState::kSuspect;
+  const uint64_t held_bytes = is_suspect
+                                  ? replica.allocated_bytes
+                                  : std::max(replica.size_bytes, replica.reserved_size_bytes);
+  if (!is_suspect && held_bytes >= size_bytes) return {};
   const uint64_t store_id = survivor.member.store.store_id;
   const uint64_t required_bytes =
-      survey.FindReply(store_id)->statistics.reserved_bytes + survivor.replica->size_bytes;
+      survey.FindReply(store_id)->statistics.reserved_bytes + size_bytes;
   const uint64_t available_bytes =
-      topology.FindStore(store_id)->record.reservable_bytes + survivor.replica->allocated_bytes;
+      topology.FindStore(store_id)->record.reservable_bytes + held_bytes;
   if (required_bytes <= available_bytes) return {};
-  return MakeError(
-      ErrorCode::kNoSpace,
-      "the best replica is suspect, and its store on {} lacks {} MiB to reserve its full size "
-      "again; delete another volume there, or raise that node's overcommit_ratio",
-      survivor.node_name, DivideRoundingUp(required_bytes - available_bytes, kMiB));
+  return MakeError(ErrorCode::kNoSpace,
+                   "the best replica {}, and its store on {} lacks {} MiB to reserve its full size "
+                   "again; delete another volume there, or raise that node's overcommit_ratio",
+                   is_suspect ? "is suspect" : "has missed a resize", survivor.node_name,
+                   DivideRoundingUp(required_bytes - available_bytes, kMiB));
 }
 
 }  // namespace walbd

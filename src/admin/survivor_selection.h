@@ -18,6 +18,13 @@ using ScanResults = std::map<uint64_t, bool>;
 std::vector<MemberStatus> ListFormerMembers(const VolumeLayout& layout, const Topology& topology,
                                             const Survey& survey);
 
+// Returns the end of the log whose content `replica` has. A resyncing one counts only its committed
+// entries, so that it never wins over a complete copy that has every acknowledged write.
+LogPosition GetContentPosition(const ReplicaStatus& replica);
+
+// Whether `replica` has overwritten a part of its complete copy in a resync, which it can abandon.
+bool HasMixedBlocks(const ReplicaStatus& replica);
+
 // Returns the complete copy with the highest log, or null. A deferred block has no content, whereas
 // another damaged block may become readable again.
 const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates);
@@ -27,7 +34,8 @@ const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates);
 const MemberStatus* FindSurvivor(const VolumeStatus& volume,
                                  const std::vector<MemberStatus>& former_members);
 
-// Returns the replica with the id `source`, or the one on the node of that name.
+// Returns the replica with the id `source`, or the one on the node of that name. It may have mixed
+// blocks.
 Result<const MemberStatus*> FindChosenSurvivor(const VolumeStatus& volume,
                                                const std::vector<MemberStatus>& former_members,
                                                const std::string& source);
@@ -36,8 +44,12 @@ Result<const MemberStatus*> FindChosenSurvivor(const VolumeStatus& volume,
 std::vector<MemberStatus> ListAlternatives(const VolumeStatus& volume, const Topology& topology,
                                            const MemberStatus& survivor);
 
+// Returns the suspect members, from which `survivor` can repair the blocks that match its hashes.
+std::vector<MemberStatus> ListSuspectSources(const VolumeStatus& volume, const Topology& topology,
+                                             const MemberStatus& survivor);
+
 // A store counts only the damaged blocks that it has read since its start. Scans each of
-// `candidates`, with the others as its peers, and adds the results to `scans`.
+// `candidates` that can serve, with the others as its peers, and adds the results to `scans`.
 Task<Result<ScanResults>> ScanCandidates(StoreClient& client, const VolumeLayout& layout,
                                          std::vector<MemberStatus> candidates, ScanResults scans);
 
@@ -47,8 +59,9 @@ Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatu
                                    std::vector<MemberStatus> alternatives,
                                    const ScanResults& scans);
 
-// A suspect replica reserves only what it holds, and as the survivor it needs its full size again.
-Status CheckSurvivorReservation(const MemberStatus& survivor, const Topology& topology,
-                                const Survey& survey);
+// The survivor needs `size_bytes`. It may have missed a resize, and a suspect one reserves only
+// what it holds.
+Status CheckSurvivorReservation(const MemberStatus& survivor, uint64_t size_bytes,
+                                const Topology& topology, const Survey& survey);
 
 }  // namespace walbd

@@ -115,9 +115,10 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
                                         VerifyOptions options = {});
 
 struct RecoveryPlan {
-  VolumeRecord record;  // The record that the plan was made for.
-  std::string source;   // As PlanForcedRecovery was given it.
-  Member survivor;      // The replica whose content the volume will have.
+  // The record that the plan was made for, with the settings that the survivor's content needs.
+  VolumeRecord record;
+  std::string source;  // As PlanForcedRecovery was given it.
+  Member survivor;     // The replica whose content the volume will have.
   LogPosition survivor_position;
   // For the two replicas that will be copied from it. Empty, like the two fields above, if an
   // interrupted recovery only has to be recorded as finished.
@@ -127,6 +128,10 @@ struct RecoveryPlan {
   std::string description;                   // For the operator: what is kept and what may be lost.
   // Why a client may still be using the replicas that are discarded. Empty if none can be.
   std::string unfenced_client_reason;
+  // The survivor's resync is abandoned in the middle, so its blocks are from different times.
+  bool has_mixed_blocks = false;
+  bool restores_ancestors = false;          // The survivor is from before a flatten.
+  std::vector<uint64_t> lost_snapshot_ids;  // The survivor has no readable copy of them.
 };
 
 struct RecoveryOptions {

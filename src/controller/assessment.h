@@ -23,6 +23,8 @@ MemberStatus ObserveMember(const Member& member, const Topology& topology, const
 
 // Its blocks are those of one point of the log, although it may be suspect.
 bool HasCompleteCopy(const ReplicaStatus& replica);
+// It has a complete copy, or a resync of it lacks only snapshots.
+bool HasCompleteBlocks(const ReplicaStatus& replica);
 // Holds a complete copy and counts toward commit once it has replayed what it lacks.
 bool CanServe(const MemberStatus& member);
 // Promises epochs: it can serve, or is resyncing.

@@ -19,6 +19,10 @@ bool HasCompleteCopy(const ReplicaStatus& replica) {
          replica.resync_total_blocks == 0;
 }
 
+bool HasCompleteBlocks(const ReplicaStatus& replica) {
+  return HasCompleteCopy(replica) || replica.has_logged_blocks;
+}
+
 bool CanServe(const MemberStatus& member) {
   return member.condition == MemberCondition::kCurrent ||
          member.condition == MemberCondition::kBehind;

@@ -38,6 +38,11 @@ void CheckAncestor(VolumeStatus& clone, const Ancestor& ancestor, const VolumeSt
     problem = fmt::format("lacks snapshot {:016x}", ancestor.snapshot_id);
   } else if (FindMember(*status, CanServe) == nullptr && CanSeeAncestors()) {
     problem = "has no replica that can serve reads";
+  } else if (FindMember(*status, CanServe) != nullptr &&
+             std::ranges::none_of(status->members, [&ancestor](const MemberStatus& member) {
+               return CanServe(member) && !member.replica->LacksSnapshot(ancestor.snapshot_id);
+             })) {
+    problem = fmt::format("has no readable copy of snapshot {:016x}", ancestor.snapshot_id);
   } else {
     return;
   }

@@ -1,5 +1,7 @@
 #include "controller/cluster_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <future>
 #include <set>
@@ -108,6 +110,26 @@ void WarnOfSharedRacks(const Topology& topology, ClusterStatus& status) {
   if (volume_count == 0) return;
   status.warnings.push_back(fmt::format(
       "{} volumes have two replicas in one rack, whose loss would stop them", volume_count));
+}
+
+void WarnOfLostSnapshots(ClusterStatus& status) {
+  for (const VolumeStatus& volume : status.volumes) {
+    const VolumeLayout& layout = volume.record.layout;
+    std::vector<std::string_view> names;
+    for (const SnapshotRecord& snapshot : layout.settings.snapshots.records) {
+      const auto lacks_snapshot = [&snapshot](const MemberStatus& member) {
+        return member.replica && member.replica->LacksSnapshot(snapshot.id);
+      };
+      if (!snapshot.IsCreating() && std::ranges::all_of(volume.members, lacks_snapshot))
+        names.push_back(snapshot.name);
+    }
+    if (names.empty()) continue;
+    status.health = std::max(status.health, Health::kDegraded);
+    status.warnings.push_back(fmt::format(
+        "no replica of volume {0} has these snapshots: {1}; delete them with `walbd snapshot "
+        "delete {0} NAME`",
+        layout.name, fmt::join(names, ", ")));
+  }
 }
 
 void WarnOfOtherClasses(const Topology& topology, ClusterStatus& status) {
@@ -308,6 +330,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   WarnOfSharedRacks(topology, status);
   AddDependentHealth(status.volumes);
   WarnOfOtherClasses(topology, status);
+  WarnOfLostSnapshots(status);
   AddGatewayReports(status.gateways, status.volumes);
   Result<CatalogStatus> catalog_status =
       co_await ReadCatalogStatus(cluster.metadata, status, topology, survey);

@@ -9,7 +9,7 @@
 namespace walbd {
 
 bool IsKeptReplica(const ReplicaStatus& replica, const VolumeRecord& record) {
-  return replica.generation < record.layout.recovery_generation && HasCompleteCopy(replica) &&
+  return replica.generation < record.layout.recovery_generation && HasCompleteBlocks(replica) &&
          record.layout.FindMember(replica.replica_id) == nullptr &&
          std::ranges::count(record.discarded_replica_ids, replica.replica_id) == 0;
 }

@@ -71,16 +71,21 @@ struct SetLayoutRequest {
   uint64_t replica_id = 0;
   VolumeLayout layout;
   // For the survivor of a forced recovery. It applies if `layout` is newer. A replica that is
-  // marked for resync refuses the request with kConflict.
+  // marked for resync abandons that soon afterwards. It refuses the request with kConflict unless
+  // ReplicaStatus::has_logged_blocks or `accepts_mixed_blocks` is set.
   bool clear_suspect = false;
   // A size to reserve for the successor of `layout`, until a later layout or a restart. Zero ends
   // that reservation. It fails with kNoSpace.
   std::optional<uint64_t> next_size_bytes;
+  bool accepts_mixed_blocks = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.layout, self.clear_suspect);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(10, self.next_size_bytes); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(10, self.next_size_bytes);
+    visit(83, self.accepts_mixed_blocks);
+  }
 };
 
 // Adds entries to the CertificateList of a store, which may be cut off from etcd. The reply does
@@ -208,6 +213,8 @@ struct ReadBlocksRequest {
   bool is_for_client = false;
   ReadPriority priority = ReadPriority::kForeground;  // Others need kFeatureFormatVersion.
   bool accepts_unaudited_holes = false;               // See replica/hole_auditor.h.
+  // A suspect replica answers too, and `min_commit_seq` is ignored. The blocks may be of any age.
+  bool accepts_outdated_blocks = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.min_commit_seq, self.ranges, self.is_for_client);
@@ -215,6 +222,7 @@ struct ReadBlocksRequest {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(75, self.priority);
     visit(50, self.accepts_unaudited_holes);
+    visit(83, self.accepts_outdated_blocks);
   }
 };
 
@@ -253,6 +261,7 @@ struct HashBlocksRequest : ReadBlocksRequest {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(20, self.candidate_block);
     visit(245, self.snapshot_id);
+    visit(83, self.accepts_outdated_blocks);
     visit(82, self.is_disputed);
     visit(75, self.priority);
   }

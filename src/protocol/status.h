@@ -151,7 +151,16 @@ struct ReplicaStatus {
   uint64_t snapshot_reserved_bytes = 0;   // It includes `snapshot_allocated_bytes`.
   uint64_t recent_blocks_per_second = 0;  // Written and read by its writer, averaged over minutes.
   uint64_t resync_step_count = 0;         // It rises in every phase of a resync that advances.
+  // While resyncing, the committed position of its restarted log.
+  std::optional<LogPosition> resync_commit_position;
+  // While resyncing: its blocks are those of that log, because the copy has ended or not started.
+  bool has_logged_blocks = false;
+  // The snapshots of its layout that it cannot read, or could not if its resync ended now.
+  std::vector<uint64_t> missing_snapshot_ids;
 
+  bool LacksSnapshot(uint64_t snapshot_id) const {
+    return std::ranges::count(missing_snapshot_ids, snapshot_id) > 0;
+  }
   // Whether it has a fault that it knows of by itself, and that its writer does not end.
   bool IsFaulty() const {
     return state == ReplicaState::kSuspect || overrun_duration_ms > 0 || is_resync_blocked ||
@@ -189,6 +198,9 @@ struct ReplicaStatus {
     visit(254, self.snapshot_reserved_bytes);
     visit(255, self.recent_blocks_per_second);
     visit(200, self.resync_step_count);
+    visit(83, self.resync_commit_position);
+    visit(84, self.has_logged_blocks);
+    visit(85, self.missing_snapshot_ids);
   }
 };
 

@@ -15,8 +15,7 @@ CopySession::CopySession(ReplicaCore& core, Member source, const QuorumMonitor& 
       source_(std::move(source)),
       quorum_(quorum),
       copier_(core.log.CreateCopier()),
-      min_commit_position_{FindEpoch(core.log.GetEpochs(), core.log.GetCommitSeq()).epoch,
-                           core.log.GetCommitSeq()},
+      min_commit_position_(core.GetCommitPosition()),
       sources_(core, source_, min_commit_position_.seq) {}
 
 BackgroundWork CopySession::GetWorkKind() const {

@@ -89,6 +89,11 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
 Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
   if (Status valid = ValidateReadRanges(request.ranges, core_.GetBlockCount()); !valid)
     co_return std::unexpected(std::move(valid.error()));
+  if (request.accepts_outdated_blocks && !core_.IsResyncing()) {
+    ReadBlocksReply reply;
+    reply.data = co_await core_.ReadBlocks(request.ranges);
+    co_return reply;
+  }
   Status status = co_await core_.WaitForCommit(request.min_commit_seq);
   if (status) status = CheckBlocksAreDecided(request);
   if (!status) co_return std::unexpected(status.error());

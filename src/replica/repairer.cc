@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/backoff.h"
@@ -164,10 +165,46 @@ Task<> Repairer::RepairAll() {
   }
 }
 
+Task<Result<ReadBlocksReply>> Repairer::ReadMatchingBlocks(Member source,
+                                                           std::vector<BlockRange> ranges) {
+  ReadBlocksRequest request{
+      .replica_id = source.replica_id, .ranges = ranges, .accepts_outdated_blocks = true};
+  Result<ReadBlocksReply> reply = co_await core_.CallPeer(source, std::move(request));
+  if (!reply) co_return reply;
+  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
+  if (!IsValidBlockData(reply->data, blocks.size()))
+    co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);
+  std::ignore = co_await core_.ReadBlocks(std::move(ranges));  // It loads the checksums.
+  const BlockData data = std::exchange(reply->data, {});
+  BlockData& matching = reply->data;
+  const Buffer payload = Buffer::Allocate(data.payload.size());
+  size_t payload_size = 0;
+  for (uint32_t index = 0, offset = 0; index < blocks.size(); ++index) {
+    ByteSpan content;
+    if (data.checksums[index] != kHoleChecksum)
+      content = data.payload.span().subspan(std::exchange(offset, offset + kBlockSize), kBlockSize);
+    const bool is_equal = !content.empty() && core_.log.CompareStoredHash(blocks[index], content) ==
+                                                  StoredHashMatch::kEqual;
+    matching.checksums.push_back(is_equal ? data.checksums[index] : kHoleChecksum);
+    if (is_equal) {
+      std::ranges::copy(content, payload.data() + payload_size);
+      payload_size += kBlockSize;
+    } else {
+      matching.damaged_indexes.push_back(index);
+    }
+  }
+  matching.payload = payload.Slice(0, payload_size);
+  reply->commit_seq = core_.log.GetCommitSeq();
+  reply->commit_epoch = core_.GetCommitPosition().epoch;
+  co_return reply;
+}
+
 Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   const std::unique_ptr<ReplicaLog::Copier> copier = core_.log.CreateCopier();
   Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source, ranges, core_.log.GetCommitSeq());
+  if (!reply && reply.error().code == ErrorCode::kUnavailable)
+    reply = co_await ReadMatchingBlocks(source, ranges);
   if (!reply) co_return;
   // A peer's hole may be a lost write (replica/hole_auditor.h), so it replaces no doubtful copy.
   const std::vector<uint64_t> requested_blocks = ExpandRanges(ranges);

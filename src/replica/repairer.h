@@ -56,6 +56,9 @@ class Repairer {
   void StoreRecord();
   Task<> SaveRecord();
   Task<> RepairAll();
+  // Returns the blocks of a peer that is behind or suspect. Those that differ from this replica's
+  // stored hashes are reported as damaged.
+  Task<Result<ReadBlocksReply>> ReadMatchingBlocks(Member source, std::vector<BlockRange> ranges);
   Task<> CopyFromPeer(Member source, std::vector<BlockRange> ranges);
   // Forgets the blocks of `ranges` that are intact, and returns the others.
   Task<std::vector<BlockRange>> FindDamagedBlocks(std::vector<BlockRange> ranges);

@@ -83,6 +83,11 @@ ReplicaStatus Replica::GetStatus() const {
     status.owner_name = claim->owner_name;
   }
   status.resync_step_count = resyncer_.GetProgress().step_count;
+  if (core_.IsResyncing()) {
+    status.resync_commit_position = core_.GetCommitPosition();
+    status.has_logged_blocks = core_.HasLoggedBlocks();
+  }
+  status.missing_snapshot_ids = snapshot_keeper_.ListMissingSnapshots();
   return status;
 }
 
@@ -207,7 +212,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
                      request.replica_id, request.layout.generation);
   }
   if (request.layout.generation <= core_.metadata.layout.generation) return {};
-  if (request.clear_suspect && core_.IsResyncing()) {
+  if (request.clear_suspect && !core_.HasLoggedBlocks() && !request.accepts_mixed_blocks) {
     return MakeError(ErrorCode::kConflict, "replica {:016x} is resyncing and has no complete copy",
                      request.replica_id);
   }
@@ -237,6 +242,7 @@ void Replica::ApplyForcedRecovery() {
   core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.
   core_.metadata.is_diverged = false;
   core_.metadata.is_unverified = false;
+  resyncer_.Abandon();
   core_.SaveMetadata();
   core_.log.SetSuspect(false);
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/log_matching.h"
 
@@ -26,6 +27,18 @@ ReplicaCore::ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
 }
 
 void ReplicaCore::SaveMetadata() { log.SetMetadata(Encode(metadata)); }
+
+LogPosition ReplicaCore::GetCommitPosition() const {
+  return {FindEpoch(log.GetEpochs(), log.GetCommitSeq()).epoch, log.GetCommitSeq()};
+}
+
+bool ReplicaCore::HasLoggedBlocks() const {
+  const std::optional<ResyncRecord>& record = metadata.resync;
+  return !record || record->HasOnlyLoggedBlocks() ||
+         (context.GetStore().GetFormatVersion() >= kFeatureFormatVersion &&
+          record->cursor_block >= GetBlockCount() &&
+          record->newest_position <= GetCommitPosition());
+}
 
 bool ReplicaCore::HasUncommittedEntry(LogPosition position) const {
   return log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&

@@ -35,6 +35,9 @@ struct ReplicaCore {
   bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }
   // The end of the log that its votes and acknowledgements stand for.
   LogPosition GetVotingPosition() const { return resync_base.value_or(log.GetLastPosition()); }
+  LogPosition GetCommitPosition() const;
+  // Whether its blocks are those of its log, and not partly copied by a resync.
+  bool HasLoggedBlocks() const;
   bool HasUncommittedEntry(LogPosition position) const;
   // Call it after a read of `block`, which loads the checksum.
   bool IsBlockDeferred(uint64_t block);

@@ -40,6 +40,7 @@ struct ResyncRecord {
   // A committed position. No copied block is newer than both it and the stable seq of the log, so
   // the resync ends only when the log has reached it. Needs kFeatureFormatVersion.
   LogPosition newest_position;
+  bool is_abandoned = false;  // A forced recovery keeps the blocks as they are.
 
   // Keeps the work below the cursor across a restart of the log, which ends at `last_seq`.
   void RecordCopiedRange(uint64_t last_seq);
@@ -62,6 +63,7 @@ struct ResyncRecord {
     visit(80, self.is_importing_snapshots);
     visit(81, self.imported_snapshot_seq);
     visit(82, self.newest_position);
+    visit(83, self.is_abandoned);
   }
 };
 

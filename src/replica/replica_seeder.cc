@@ -20,7 +20,7 @@ bool CanSeed(Replica& replica, const VolumeLayout& layout) {
   const bool is_member = layout.FindMember(core.GetReplicaId()) != nullptr;
   // A complete replica from before a forced recovery may be one that its plan did not list.
   const bool may_be_kept =
-      core.metadata.layout.generation < layout.recovery_generation && !core.IsResyncing();
+      core.metadata.layout.generation < layout.recovery_generation && core.HasLoggedBlocks();
   return (is_member ? core.log.IsSuspect() : !may_be_kept) && !replica.IsDiverged() &&
          core.metadata.layout.volume_id == layout.volume_id &&
          core.metadata.layout.generation < layout.generation;

@@ -26,6 +26,10 @@ Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer, SnapshotKeeper& snapsh
       on_transition_(std::move(on_transition)) {
   if (!core_.IsResyncing()) return;
   core_.overruns.RecordResyncStart(core_.loop.GetTime());
+  if (GetRecord().is_abandoned) {
+    tasks_.Spawn(FinishAbandonedResync());
+    return;
+  }
   if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_resumed");
   StartMonitoringQuorum();
   tasks_.Spawn(Complete(0));
@@ -78,6 +82,31 @@ void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
   core_.SaveMetadata();
 }
 
+void Resyncer::Abandon() {
+  if (!core_.metadata.resync) return;  // Only the journal write of its end is outstanding.
+  core_.loop.CountEvent("replica.resync_abandoned");
+  tasks_.CancelAll();
+  quorum_.reset();
+  core_.is_resetting = false;
+  GetRecord().is_abandoned = true;
+  // A repetition of StartImport after a crash would make the last preserved snapshot incomplete.
+  if (core_.log.GetSnapshots().IsPreparedForResync()) GetRecord().is_importing_snapshots = true;
+  tasks_.Spawn(FinishAbandonedResync());
+}
+
+Task<> Resyncer::FinishAbandonedResync() {
+  co_await Sleep(core_.loop, Duration::zero());
+  co_await core_.WaitUntilDurable();
+  co_await core_.FlushLog();
+  SnapshotSet& snapshots = core_.log.GetSnapshots();
+  if (snapshots.IsPreparedForResync() ||
+      (snapshots.HasHadMarker() && !GetRecord().HasOnlyLoggedBlocks())) {
+    const SnapshotList no_snapshots;
+    co_await snapshots.StartImport(GetRecord().GetTrustedSnapshotSeq(), no_snapshots);
+  }
+  co_await Finish();
+}
+
 Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
   // An older entry that was flushed later would overwrite a copy.
   co_await core_.FlushLog();
@@ -88,6 +117,7 @@ Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t so
     if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_progress_kept");
     GetRecord().RecordCopiedRange(core_.log.GetLastPosition().seq);
   }
+  GetRecord().is_abandoned = false;
   GetRecord().start_seq = start_seq;
   GetRecord().cursor_block = 0;
   progress_ = {};
@@ -144,6 +174,10 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   quorum_.reset();
   co_await WaitUntilStable(end_position);
   co_await snapshot_keeper_.GetImporter().RunResyncPhase(progress_);
+  co_await Finish();
+}
+
+Task<> Resyncer::Finish() {
   core_.metadata.resync.reset();
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();

@@ -36,6 +36,8 @@ class Resyncer {
   // Like Start, for a log that may not be a prefix. The log restarts at the first entry of `epoch`,
   // which is committed, and every block is compared.
   void StartWithoutBase(const EpochRecord& epoch);
+  // Ends the resync without a peer, for a forced recovery. The caller saves the metadata.
+  void Abandon();
 
   const CopyProgress& GetProgress() const { return progress_; }
 
@@ -43,6 +45,8 @@ class Resyncer {
   Task<> RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
   void StartMonitoringQuorum();
   Task<> Complete(uint64_t source_replica_id);
+  Task<> FinishAbandonedResync();
+  Task<> Finish();
   Task<> WaitUntilStable(LogPosition position);
   ResyncRecord& GetRecord();
 

@@ -91,12 +91,11 @@ Task<> SnapshotImporter::RunResyncPhase(CopyProgress& progress) {
   };
   // A crash may have interrupted a restart of the log during the import.
   if (!core_.metadata.resync->is_importing_snapshots || snapshots_.IsPreparedForResync()) {
-    // StartImport ends the preservation for copies, so no copy may follow it after a crash.
-    if (snapshots_.IsPreparedForResync()) {
-      core_.metadata.resync->cursor_block = core_.GetBlockCount();
-      core_.SaveMetadata();
-      co_await core_.WaitUntilDurable();
-    }
+    // StartImport ends the preservation for copies, so no copy may follow it after a crash. The
+    // cursor also tells a forced recovery that the blocks are complete.
+    core_.metadata.resync->cursor_block = core_.GetBlockCount();
+    core_.SaveMetadata();
+    co_await core_.WaitUntilDurable();
     co_await core_.FlushLog();
     Result<SnapshotList> list = co_await FetchSourceList();
     while (!list) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/backoff.h"
@@ -60,6 +61,31 @@ uint64_t SnapshotKeeper::CountDamagedSnapshots() const {
   };
   const uint64_t count = std::ranges::count_if(ListSnapshots().snapshots, is_damaged);
   return count == 0 && (needs_rescan_ || is_rescanning_) ? 1 : count;
+}
+
+std::vector<uint64_t> SnapshotKeeper::ListMissingSnapshots() const {
+  const std::vector<SnapshotRecord>& records = core_.metadata.layout.settings.snapshots.records;
+  if (records.empty()) return {};
+  std::vector<SnapshotInfo> list = snapshots_.ListCommittedSnapshots().snapshots;
+  // The end of the resync calls SnapshotSet::StartImport.
+  const std::optional<ResyncRecord>& resync = core_.metadata.resync;
+  if (resync && (snapshots_.IsPreparedForResync() || !resync->HasOnlyLoggedBlocks())) {
+    std::erase_if(list, [&resync](const SnapshotInfo& snapshot) {
+      return snapshot.marker.seq > resync->GetTrustedSnapshotSeq();
+    });
+    if (!snapshots_.IsPreparedForResync()) list.clear();
+  }
+  std::vector<uint64_t> readable_ids;
+  for (const SnapshotInfo& snapshot : list | std::views::reverse) {
+    if (!snapshot.is_complete && !snapshot.is_covered) break;
+    if (snapshot.is_complete) readable_ids.push_back(snapshot.id);
+  }
+  std::ranges::sort(readable_ids);
+  std::vector<uint64_t> missing_ids;
+  for (const SnapshotRecord& record : records) {
+    if (!std::ranges::binary_search(readable_ids, record.id)) missing_ids.push_back(record.id);
+  }
+  return missing_ids;
 }
 
 Task<> SnapshotKeeper::RunDeletions() {

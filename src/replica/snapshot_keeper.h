@@ -31,6 +31,8 @@ class SnapshotKeeper {
   SnapshotList ListSnapshots() const;
   // The snapshots that are incomplete, or have blocks that are known to be damaged or disputed.
   uint64_t CountDamagedSnapshots() const;
+  // Returns ReplicaStatus::missing_snapshot_ids.
+  std::vector<uint64_t> ListMissingSnapshots() const;
 
   // SnapshotSet::ReadBlocks for a replica that can serve data. It starts the repair of any damage.
   Task<Result<BlockData>> ReadBlocks(uint64_t snapshot_id, std::vector<BlockRange> ranges);

@@ -90,6 +90,14 @@ def wait_until_healthy(cluster):
     cluster.wait_until(lambda: cluster.get_status()["health"] == "ok", "the cluster is healthy")
 
 
+def get_volume(cluster, name):
+    return next(volume for volume in cluster.get_status()["volumes"] if volume["name"] == name)
+
+
+def list_member_nodes(cluster, name):
+    return [replica["node"] for replica in get_volume(cluster, name)["replicas"]]
+
+
 def recover_from_node0(cluster, model):
     """Erases the other disks. node0 must be stopped."""
     cluster.kill(*NODES[1:])
@@ -168,12 +176,6 @@ def test_forced_recovery_from_a_lagging_replica_loses_only_the_snapshots_that_it
     model.assert_cluster_matches()
 
 
-class MissingWarningError(AssertionError):
-    """`status` reports nothing about a snapshot that cannot be read."""
-
-
-@pytest.mark.xfail(raises=MissingWarningError, strict=True,
-                   reason="journal/bugs/lost_snapshot_not_reported.md")
 def test_status_reports_a_snapshot_without_a_copy(cluster):
     model = CatalogModel(cluster)
     cluster.stop("node0")
@@ -183,6 +185,49 @@ def test_status_reports_a_snapshot_without_a_copy(cluster):
                                    in cluster.get_status()["volumes"][0]["replicas"]),
                        "the new replicas are current")
     assert list_snapshots(cluster, "base")[0]["copy_count"] == 0
-    status = cluster.get_status()
-    if not status["warnings"] and not status["problems"]:
-        raise MissingWarningError(status)
+    assert any("snapshots: lost" in warning for warning in cluster.get_status()["warnings"])
+    assert cluster.run("status", "--check", check=False).returncode == 1
+
+
+@pytest.mark.cluster_options(nodes=6)
+def test_recovery_names_a_lost_clone_and_keeps_the_replicas_that_restore_it(cluster):
+    model = CatalogModel(cluster)
+    survivor, *peers = list_member_nodes(cluster, "base")
+    cluster.stop(survivor)
+    model.create_snapshot("base", "first")
+    model.create_clone("base", "first", "child")
+    cluster.kill(*peers)
+    cluster.start(survivor)
+    plan = cluster.run("volume", "force-recover", "base", "--yes", "--client-stopped").stdout
+    assert "Snapshot first is lost" in plan and "child" in plan
+    cluster.start(*peers)
+    cluster.wait_until(lambda: len(cluster.get_status()["catalog"]["kept_replicas"]) == 2
+                       and "no readable copy" in get_volume(cluster, "child")["problem"],
+                       "the replicas are kept, and the clone is unavailable")
+    kept_id = cluster.get_status()["catalog"]["kept_replicas"][0]["id"]
+    cluster.run("volume", "force-recover", "base", "--from", kept_id, "--yes", "--client-stopped")
+    model.assert_content()
+
+
+@pytest.mark.cluster_options(nodes=4)
+def test_recovery_from_before_a_flatten_inherits_again(cluster):
+    model = CatalogModel(cluster)
+    model.create_snapshot("base", "first")
+    model.create_clone("base", "first", "child")
+    wait_until_healthy(cluster)
+    # The parent keeps a replica on that node, and so has a copy of the snapshot there.
+    old_node = min(set(list_member_nodes(cluster, "child")) & set(list_member_nodes(cluster, "base")))
+    cluster.stop(old_node)
+    cluster.run("node", "drain", old_node, "--wait")
+    cluster.run("node", "undrain", old_node)
+    cluster.run("volume", "flatten", "child")
+    cluster.stop("controller0")
+    lost_nodes = list_member_nodes(cluster, "child")
+    cluster.kill(*lost_nodes)
+    for node in lost_nodes:
+        cluster.get_store_path(node).unlink()
+    cluster.start(old_node, *lost_nodes)
+    for volume in model.volumes:
+        cluster.run("volume", "force-recover", volume, "--yes", "--client-stopped")
+    cluster.start("controller0")
+    model.assert_cluster_matches()

@@ -5,6 +5,8 @@
 
 #include "base/codec.h"
 #include "protocol/admin_messages.h"
+#include "protocol/format_version.h"
+#include "replica/log_matching.h"
 #include "replica/replica_metadata.h"
 #include "store/store.h"
 #include "tests/sim/checker/block_content.h"
@@ -43,9 +45,16 @@ std::vector<ReplicaImage> ReadCompleteReplicas(Disk& disk, const VolumeLayout& l
   for (ReplicaLog* log : logs) {
     ReplicaMetadata metadata;
     WALBD_CHECK(Decode(log->GetMetadata(), metadata));
-    if (metadata.layout.volume_id != layout.volume_id || metadata.resync) continue;
-    images.push_back({metadata.seeded_replica_id.value_or(log->GetReplicaId()),
-                      log->GetLastPosition(),
+    if (metadata.layout.volume_id != layout.volume_id) continue;
+    LogPosition position = log->GetLastPosition();
+    if (const std::optional<ResyncRecord>& resync = metadata.resync) {
+      position = {FindEpoch(log->GetEpochs(), log->GetCommitSeq()).epoch, log->GetCommitSeq()};
+      const bool has_copied_all = resync->cursor_block >= metadata.layout.GetBlockCount() &&
+                                  resync->newest_position <= position &&
+                                  shards->front()->GetFormatVersion() >= kFeatureFormatVersion;
+      if (!has_copied_all && !resync->HasOnlyLoggedBlocks()) continue;
+    }
+    images.push_back({metadata.seeded_replica_id.value_or(log->GetReplicaId()), position,
                       simulation.RunTask(ReadContent(*log, layout.GetBlockCount()))});
   }
   return images;

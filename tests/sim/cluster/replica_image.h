@@ -17,8 +17,8 @@ struct ReplicaImage {
   std::vector<uint8_t> content;  // After its whole log, and of the size of `layout`.
 };
 
-// Returns the replicas of `layout`'s volume that are not marked for resync. It opens a copy of
-// `disk` in a simulation of its own.
+// Returns the replicas of `layout`'s volume that no resync has partly overwritten. It opens a copy
+// of `disk` in a simulation of its own.
 std::vector<ReplicaImage> ReadCompleteReplicas(Disk& disk, const VolumeLayout& layout);
 
 // Returns the blocks of `data`, with zeros for its holes.

@@ -961,7 +961,8 @@ TEST_P(ResyncDamageTest, DamageScanReadsAPeerThatMissedAResize) {
   };
   for (const auto& [scanned_index, peer_index] : {std::pair(kA, kC), std::pair(kC, kA)}) {
     const Result<bool> has_exclusive_damage = simulation.RunTask(
-        ScanForExclusiveDamage(access.stores, get_member(scanned_index), {get_member(peer_index)}));
+        ScanForExclusiveDamage(access.stores, scenario.GetLayout(scenario.GetVolume()),
+                               get_member(scanned_index), {get_member(peer_index)}));
     ASSERT_TRUE(has_exclusive_damage) << has_exclusive_damage.error().message;
     EXPECT_EQ(*has_exclusive_damage, scanned_index == kA);
   }
