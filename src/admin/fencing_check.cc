@@ -27,6 +27,13 @@ Task<Result<std::string>> FindCurrentVolumeName(Catalog& catalog, const ExportNa
 
 }  // namespace
 
+bool HasNamedAttachment(const VolumeStatus& volume, const ExportName& export_name) {
+  return std::ranges::any_of(volume.ownership.ListHolders(), [&](const Holder& holder) {
+    return holder.name == export_name.attachment_name &&
+           (export_name.attachment_id == 0 || holder.attachment_id == export_name.attachment_id);
+  });
+}
+
 Task<Result<bool>> IsAttachmentFenced(ClusterAccess cluster, ExportName export_name) {
   Catalog catalog(cluster.metadata);
   const Result<bool> is_deleted = co_await catalog.HasTombstone(export_name.volume_id);
@@ -39,10 +46,7 @@ Task<Result<bool>> IsAttachmentFenced(ClusterAccess cluster, ExportName export_n
   const Result<VolumeStatus> volume = co_await GetVolumeStatus(cluster, *name);
   if (!volume) co_return std::unexpected(volume.error());
   if (volume->record.layout.volume_id != export_name.volume_id) co_return false;
-  if (HasQuorum(*volume, CanServe)) {
-    co_return std::ranges::count(volume->ownership.ListHolders(), export_name.attachment_name,
-                                 &Holder::name) == 0;
-  }
+  if (HasQuorum(*volume, CanServe)) co_return !HasNamedAttachment(*volume, export_name);
   // A store answers a gateway without a grant as if it had no such replica.
   co_return IsHiddenFromProcess(*volume) && HasQuorum(*volume, [](const MemberStatus& member) {
     return member.condition == MemberCondition::kMissing;

@@ -150,6 +150,24 @@ def test_open_device_is_unmapped_only_by_force_and_then_not_returned(host, new_c
         {read}""")
 
 
+def test_fenced_device_does_not_join_a_later_attachment_of_its_name(host, new_cluster):
+    create = ("attachment", "create", "volume0", "pod", "--gateway=gateway0")
+    command = f"{MAP} --attachment pod"
+    new_cluster.run(*create)
+    device = host.run(command).strip()
+    host.run(f"head -c 1 {device} >/dev/null")
+    new_cluster.run("attachment", "delete", "volume0", "pod")
+    new_cluster.run(*create)
+    write = f"dd if=/dev/urandom of={device} bs=4K count=1 oflag=direct"
+    host.run(f"({write} && echo 0 || echo 1) >/tmp/status 2>/dev/null &")
+    assert "has lost volume" in host.run(f"! {command}")
+    assert host.run("""
+        walbd volume unmap volume0 --force --if-fenced >/dev/null
+        until [ -s /tmp/status ]; do sleep 0.1; done
+        cat /tmp/status""") == "1\n"
+    assert list_attachments(new_cluster) == ["pod"]
+
+
 def test_forced_unmap_ends_a_write_that_fills_the_socket(host):
     device = host.run(MAP).strip()
     assert host.run(f"""

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "admin/attachment_id.h"
 #include "admin/fencing_check.h"
 #include "admin/visible_status.h"
 #include "cli/cluster_command.h"
@@ -120,6 +121,28 @@ Result<MapTarget> FindMapTarget(ClusterClient& client, const MapArguments& argum
   return target;
 }
 
+// Adds the attachment's id to `address`, so that a fenced device never reconnects, with its
+// outdated cache, to a later attachment of that name.
+Result<host_device::NbdConnection> OpenAttachment(ClusterClient& client,
+                                                  host_device::ExportAddress& address) {
+  ExportName name = ExportName::Parse(address.export_name).value_or(ExportName());
+  std::optional<host_device::NbdConnection> connection_without_id;
+  while (true) {
+    const Result<uint64_t> id =
+        client.Run(FindExportedAttachmentId, name.volume_name, name.attachment_name);
+    if (!id) return std::unexpected(id.error());
+    if (*id == 0 && connection_without_id) return std::move(*connection_without_id);
+    connection_without_id.reset();
+    name.attachment_id = *id;
+    address.export_name = name.Format();
+    Result<host_device::NbdConnection> connection =
+        host_device::OpenExport(address, MakeMapDeadline());
+    if (!connection || *id != 0) return connection;
+    // The gateway has waited for a quorum, which may show the id now.
+    connection_without_id = std::move(*connection);
+  }
+}
+
 // Sets `socket` to the device's connection.
 Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arguments,
                                   const VolumeStatus& volume, const MapTarget& target,
@@ -129,12 +152,11 @@ Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arg
         CreateOwnAttachment(client, volume, *target.own_attachment, target.address);
     if (!created) return std::unexpected(created.error());
   }
-  Result<host_device::NbdConnection> connection =
-      host_device::OpenExport(target.address, MakeMapDeadline());
+  host_device::ExportAddress address = target.address;
+  Result<host_device::NbdConnection> connection = OpenAttachment(client, address);
   Result<KernelDevice> device =
-      connection
-          ? KernelDevice::Create(target.address.export_name, *connection, arguments.sector_bytes)
-          : std::unexpected(connection.error());
+      connection ? KernelDevice::Create(address.export_name, *connection, arguments.sector_bytes)
+                 : std::unexpected(connection.error());
   if (device) {
     socket = std::move(connection->socket);
   } else if (target.own_attachment && !client.Execute(DeleteAttachmentOperation{
@@ -149,15 +171,15 @@ Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arg
 Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
                      const VolumeStatus& volume) {
   const std::string& name = volume.record.layout.name;
-  const ExportName export_name = device.ParseExportName();
-  if (device.export_name != target.address.export_name) {
+  ExportName name_without_id = device.ParseExportName();
+  name_without_id.attachment_id = 0;
+  if (name_without_id.Format() != target.address.export_name) {
     return MakeError(ErrorCode::kConflict,
                      "{} already has the export {}; run `walbd volume unmap {}` first",
                      device.GetPath(), device.export_name, name);
   }
   if (volume.health != Health::kUnavailable &&
-      std::ranges::count(volume.ownership.ListHolders(), export_name.attachment_name,
-                         &Holder::name) == 0) {
+      !HasNamedAttachment(volume, device.ParseExportName())) {
     return MakeError(ErrorCode::kConflict,
                      "{} has lost volume {}; run `walbd volume unmap {} --force`", device.GetPath(),
                      name, name);
@@ -297,7 +319,7 @@ Status RunUnmap(const Config& config, const MapArguments& arguments) {
                          arguments.name);
     }
   }
-  if (status && (!device || device->export_name.ends_with(":" + *own_name))) {
+  if (status && (!device || device->ParseExportName().attachment_name == *own_name)) {
     status = DeleteOwnAttachment(config, arguments.name, *own_name);
   }
   if (!status) return status;
