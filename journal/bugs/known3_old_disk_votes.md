@@ -51,7 +51,7 @@ The first version kept the highest position that it heard of. The simulator then
 took a peer's position of epoch 2 instead, which the rolled-back replica had. A position now yields to one of a later epoch only after its replica has checked it.
 
 It also made a copy suspect that `node adopt` had fenced, which is a correct lagging voter, and `test_adoption_without_record.py` hung. A witness therefore
-names a member by its replica id and its address.
+names a member by its replica id and its address. Its position [binds the volume's log](controller_bypasses_gateway_witness.md) at any address.
 
 A witness belongs to one volume, and names no run of the store, so its report makes only that replica suspect. A model that checked the proof below found
 that the disk's other replicas then still voted, and served an old block 29 s after the node had logged the report. Such a report now marks every other replica without a writer
@@ -99,7 +99,7 @@ part of the first gap, since a following C also gets a witness each second. A se
 
 B is [kept and reported](diverged_replica_rejoins.md) when it returns.
 
-Such a loss has a second effect if B returns after more than 64 epochs, when nothing shows that its log has diverged. If a block of the lost write is then
+Such a loss has a second effect if B returns when [nothing shows](diverged_copy_overwritten.md) any longer that its log has diverged. If a block of the lost write is then
 damaged on A and C, B's resync [keeps its own copy](unproven_resync_destroys_last_copy.md), and reads return the lost write. Discarding that copy
 would destroy the last intact one whenever the log has not diverged. This was only derived by reading, and has no test.
 

@@ -16,7 +16,7 @@ controller replaces the other voter first, because that step needs the vote.
 
 Refusing the store's acknowledgements was rejected: the volume would stop and need `force-recover`, although a repair is possible.
 
-**Cost.** Until the first new replica is current, a write has two synced copies and one that is readable. `force-recover` still treats
+**Cost.** Until the first new replica is current, [writes wait](write_only_replica_acknowledges.md). `force-recover` still treats
 the store as unreachable, because the readable replica may lack entries that it cannot fetch.
 
 **Tests.** `WriteOnlyVoterTest`, and `test_unreadable_disk.py` on real processes.

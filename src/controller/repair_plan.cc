@@ -196,11 +196,15 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
 
 // An address changes only once the store has answered there. A node without a lease may have lost
 // the store to an adoption that it has not heard of. A writer needs the address of a missing
-// replica too: see VolumeLayout::HasVerifiedQuorum.
+// replica too: see VolumeLayout::HasVerifiedQuorum. A voter first gets the layout with the address
+// that it loses, which exposes a former holder of the store (LayoutKeeper::ShowsOtherHolder).
 RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topology) {
   const auto get_address = [&](const MemberStatus& member) -> const StoreAddress& {
     const StoreLocation* location = topology.FindStore(member.member.store.store_id);
-    const bool has_answered = member.replica || member.condition == MemberCondition::kMissing;
+    const bool has_answered = CanVote(member)
+                                  ? member.replica->generation == volume.record.layout.generation &&
+                                        member.replica->is_layout_durable
+                                  : member.replica || member.condition == MemberCondition::kMissing;
     return has_answered && location->is_node_live ? location->record.store : member.member.store;
   };
   const auto has_moved = [&](const MemberStatus& member) {

@@ -339,6 +339,7 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
 }
 
 Task<Status> StoreHost::StartServer() {
+  options_.replica.address = report_.record.store.address;
   options_.replica.merge_certificates = [this](std::string_view list_text) {
     if (revocations_) revocations_->MergeCertificates(list_text);
   };

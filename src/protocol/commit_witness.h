@@ -20,6 +20,7 @@ struct MemberCommit {
 };
 
 inline constexpr size_t kMaxWitnessedMembers = 8;
+inline constexpr size_t kMaxWitnessedCommits = 16;
 
 // Entries that the members of a volume have acknowledged and a writer has committed. Each position
 // is a lower bound, so an old or lost witness accuses no intact replica and needs no sync.

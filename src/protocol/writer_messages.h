@@ -57,6 +57,9 @@ struct AttachRequest {
   LogPosition committed;
   // A session of an earlier process of this gateway, or 0. The replica is not reserved for it.
   uint64_t ended_session_id = 0;
+  // Entries that any members have committed since the last forced recovery, as far as the writer's
+  // witnesses know. At most kMaxWitnessedCommits.
+  std::vector<LogPosition> witnessed_commits;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
@@ -66,6 +69,7 @@ struct AttachRequest {
     visit(1, self.receipt);
     visit(2, self.committed);
     visit(95, self.ended_session_id);
+    visit(86, self.witnessed_commits);
   }
 };
 
@@ -102,6 +106,7 @@ struct AttachReply {
   OwnershipProof ownership_proof;
   LogPosition deferral_position;  // See ReplicaMetadata.
   bool accepts_holders = false;   // The store has format version 4, and so has the cluster.
+  EpochHistory missed_epochs;     // See ReplicaMetadata.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
@@ -116,6 +121,7 @@ struct AttachReply {
     visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
     visit(160, self.accepts_holders);
+    visit(86, self.missed_epochs);
   }
 };
 
@@ -177,6 +183,7 @@ struct FollowRequest {
   EpochHistory earlier_epochs;     // See AttachReply.
   OwnershipProof ownership_proof;  // Of the promise whose record the writer adopted.
   LogPosition deferral_position;   // The highest that a member has reported in an AttachReply.
+  EpochHistory missed_epochs;      // Of the promise whose log the writer adopted.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
@@ -186,6 +193,7 @@ struct FollowRequest {
     visit(2, self.earlier_epochs);
     visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
+    visit(86, self.missed_epochs);
   }
 };
 
@@ -241,6 +249,7 @@ struct Progress {
   // as lagging for this volume too.
   bool has_starved_replica = false;
   bool is_low_on_space = false;  // Its store may run out of extents. See SpaceRequest.
+  bool is_write_only = false;    // See Store::IsDeviceWriteOnly.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
@@ -250,6 +259,7 @@ struct Progress {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(240, self.has_starved_replica);
     visit(36, self.is_low_on_space);
+    visit(86, self.is_write_only);
   }
 };
 

@@ -24,6 +24,7 @@ void Follower::ApplyMarks(const LogMarks& marks) {
   if (std::exchange(released_seq_, marks.released_seq) != marks.released_seq) {
     release_time_ = core_.loop.GetTime();
     core_.log.Release(released_seq_);
+    core_.metadata.released_seq = std::max(core_.metadata.released_seq, released_seq_);
   }
 }
 
@@ -110,6 +111,10 @@ void Follower::SendProgress() {
     core_.context.GetBackground().ReportStarvedReplica();
   }
   has_reported_low_space_ = core_.log.IsLowOnSpace();
+  // The writer's requests may wait for the end of the fault, which no append then reports.
+  constexpr Duration kWriteOnlyReportInterval = 1s;
+  const bool is_write_only = core_.context.GetStore().IsDeviceWriteOnly();
+  if (is_write_only) write_only_timer_.StartOrKeepEarlier(kWriteOnlyReportInterval);
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
@@ -120,7 +125,8 @@ void Follower::SendProgress() {
                .has_small_requests = core_.log.HasSmallRequests(),
                .is_resyncing = core_.IsResyncing(),
                .has_starved_replica = core_.context.GetBackground().HasStarvedReplica(),
-               .is_low_on_space = has_reported_low_space_});
+               .is_low_on_space = has_reported_low_space_,
+               .is_write_only = is_write_only});
 }
 
 }  // namespace walbd

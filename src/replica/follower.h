@@ -60,6 +60,7 @@ class Follower {
   uint64_t timed_seq_ = 0;
   TimePoint timed_arrival_time_;
   Timer progress_timer_;
+  Timer write_only_timer_{core_.loop, [this] { ScheduleProgress(); }};
 };
 
 }  // namespace walbd

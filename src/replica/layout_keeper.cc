@@ -13,6 +13,16 @@ LayoutKeeper::LayoutKeeper(ReplicaCore& core, SnapshotKeeper& snapshot_keeper)
       durable_generation_(core.metadata.layout.generation),
       layout_hash_(core.metadata.layout.ComputeHash()) {}
 
+// A layout moves a replica only to an address at which its store has answered. If this disk has not
+// seen that move and is not there, it may be the one that a move by copying has left behind.
+bool LayoutKeeper::ShowsOtherHolder(const VolumeLayout& layout) const {
+  const Member* known = core_.metadata.layout.FindMember(core_.GetReplicaId());
+  const Member* member = layout.FindMember(core_.GetReplicaId());
+  const std::string& address = core_.context.GetAddress();
+  return known != nullptr && member != nullptr && !address.empty() &&
+         member->store.address != known->store.address && member->store.address != address;
+}
+
 Status LayoutKeeper::AdoptLayout(const VolumeLayout& layout) {
   if (layout.generation <= core_.metadata.layout.generation) return {};
   if (layout.size_bytes < core_.metadata.layout.size_bytes) {
@@ -22,6 +32,13 @@ Status LayoutKeeper::AdoptLayout(const VolumeLayout& layout) {
   Status reserved = core_.log.Grow(layout.GetBlockCount());
   if (reserved) reserved = core_.log.ReserveBlocks(0);
   if (!reserved) return reserved;
+  if (ShowsOtherHolder(layout)) {
+    spdlog::warn(
+        "volume {}: layout generation {} has replica {:016x} at another address, so this disk may "
+        "be an old copy. It counts toward a quorum only after both of its peers have answered",
+        layout.name, layout.generation, core_.GetReplicaId());
+    core_.metadata.is_unverified = true;
+  }
   core_.metadata.layout = layout;
   if (layout.generation > core_.metadata.deletion_generation)
     core_.metadata.deletion_generation = 0;

@@ -26,6 +26,8 @@ class LayoutKeeper {
   Status ReserveNextSize(uint64_t generation, uint64_t size_bytes);
 
  private:
+  bool ShowsOtherHolder(const VolumeLayout& layout) const;
+
   ReplicaCore& core_;
   SnapshotKeeper& snapshot_keeper_;
   uint64_t durable_generation_;

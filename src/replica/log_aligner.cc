@@ -16,7 +16,9 @@ bool LogAligner::MatchLog(const FollowRequest& request) {
   const uint64_t last_seq = log.GetLastPosition().seq;
   core_.CommitIfInLog(request.deferral_position);
   const LogMatch match = MatchLogs(log.GetEpochs(), last_seq, log.GetCommitSeq(), epochs);
-  if (match.kind == LogMatch::Kind::kConflict) {
+  if (match.kind == LogMatch::Kind::kConflict ||
+      (match.kind == LogMatch::Kind::kUnproven &&
+       ConflictsWithEpochs(log.GetEpochs(), log.GetCommitSeq(), request.missed_epochs))) {
     HandleConflict(request);
     return false;
   }
@@ -36,14 +38,31 @@ bool LogAligner::MatchLog(const FollowRequest& request) {
   TruncateLog(match.seq);
   core_.metadata.matched_epoch = request.epochs.back().epoch;
   core_.metadata.ownership = request.ownership;
-  if (epochs.size() > kMaxSavedEpochCount) {
-    epochs.erase(epochs.begin(), epochs.end() - kMaxSavedEpochCount);
-  }
-  core_.metadata.matched_epochs = std::move(epochs);
+  SaveEpochs(std::move(epochs), request.missed_epochs);
   core_.metadata.deferral_position =
       std::max(core_.metadata.deferral_position, request.deferral_position);
   core_.SaveMetadata();
   return true;
+}
+
+void LogAligner::SaveEpochs(EpochHistory epochs, const EpochHistory& missed_epochs) {
+  ReplicaMetadata& metadata = core_.metadata;
+  EpochHistory& saved = metadata.missed_epochs;
+  saved.clear();
+  const auto save_if_missed = [&](const EpochRecord& record) {
+    const uint64_t min_seq =
+        std::max(metadata.released_seq, saved.empty() ? 0 : saved.back().first_seq);
+    if (record.first_seq > min_seq && saved.size() < kMaxMissedEpochCount) saved.push_back(record);
+  };
+  std::ranges::for_each(missed_epochs, save_if_missed);
+  if (epochs.size() > kMaxSavedEpochCount) {
+    const auto first_kept = epochs.end() - kMaxSavedEpochCount;
+    for (auto record = epochs.begin(); record != first_kept; ++record) {
+      if (record->first_seq <= core_.log.GetCommitSeq()) save_if_missed(*record);
+    }
+    epochs.erase(epochs.begin(), first_kept);
+  }
+  metadata.matched_epochs = std::move(epochs);
 }
 
 void LogAligner::TruncateLog(uint64_t last_seq) {

@@ -21,6 +21,8 @@ class LogAligner {
   bool MatchLog(const FollowRequest& request);
 
  private:
+  // Sets ReplicaMetadata::matched_epochs and missed_epochs from those of the matched writer.
+  void SaveEpochs(EpochHistory epochs, const EpochHistory& missed_epochs);
   void TruncateLog(uint64_t last_seq);
   // `first_epoch` is the first that the writer lists.
   Task<> ResyncIfSourceIsReadable(Member source, EpochRecord first_epoch);

@@ -30,6 +30,15 @@ LogMatch MatchLogs(const EpochHistory& replica_epochs, uint64_t last_seq, uint64
   return {LogMatch::Kind::kUnproven, commit_seq};
 }
 
+bool ConflictsWithEpochs(const EpochHistory& replica_epochs, uint64_t commit_seq,
+                         const EpochHistory& committed_epochs) {
+  const EpochRecord own = FindEpoch(replica_epochs, commit_seq);
+  return own.epoch != 0 && std::ranges::any_of(committed_epochs, [&](const EpochRecord& record) {
+           return record.first_seq <= commit_seq && record != own &&
+                  (record.epoch >= own.epoch || record.first_seq >= own.first_seq);
+         });
+}
+
 EpochRecord FindEpoch(const EpochHistory& epochs, uint64_t seq) {
   const auto next = std::ranges::upper_bound(epochs, seq, {}, &EpochRecord::first_seq);
   return next == epochs.begin() ? EpochRecord() : *std::prev(next);

@@ -28,6 +28,11 @@ struct LogMatch {
 LogMatch MatchLogs(const EpochHistory& replica_epochs, uint64_t last_seq, uint64_t commit_seq,
                    const EpochHistory& writer_epochs);
 
+// Whether one of `committed_epochs`, which need not be consecutive, shows that their log lacks the
+// entry at `commit_seq` of a log with `replica_epochs`.
+bool ConflictsWithEpochs(const EpochHistory& replica_epochs, uint64_t commit_seq,
+                         const EpochHistory& committed_epochs);
+
 // Returns the record of the epoch that contains `seq`, or zeros if none is listed.
 EpochRecord FindEpoch(const EpochHistory& epochs, uint64_t seq);
 

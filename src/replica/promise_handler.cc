@@ -1,5 +1,7 @@
 #include "replica/promise_handler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -141,7 +143,40 @@ std::string PromiseHandler::GetDisconnectedOwnerName() const {
   return disconnected_session_id_ == GetLastSessionId() ? disconnected_owner_name_ : "";
 }
 
+// Another writer, such as the controller's, may lack these witnesses. So the replica records what
+// they prove: it commits such an entry, which no later log can then truncate, and it stops voting
+// if it has followed a log without one. A client that runs on that log is not interrupted.
+void PromiseHandler::ApplyWitnessedCommits(const AttachRequest& request) {
+  const ReplicaMetadata& metadata = core_.metadata;
+  if (request.layout.volume_id != metadata.layout.volume_id ||
+      request.layout.generation < metadata.layout.generation || core_.log.IsSuspect() ||
+      request.witnessed_commits.size() > kMaxWitnessedCommits ||
+      (claim_ && claim_->is_client && claim_->is_established &&
+       claim_->session_id != request.session_id)) {
+    return;
+  }
+  for (const LogPosition position : request.witnessed_commits) {
+    if (HasReplacedEntry(metadata.matched_epochs, position) ||
+        HasReplacedEntry(metadata.missed_epochs, position)) {
+      core_.loop.CountEvent("replica.rollback_detected");
+      spdlog::error(
+          "volume {0}: replica {1:016x} is suspect: it has followed a log that lacks the "
+          "acknowledged entry ({2}, {3}), because a member's disk was rolled back. Start all nodes "
+          "of the volume, and run `walbd volume force-recover {0} --from NODE` with the node whose "
+          "replica is not suspect",
+          metadata.layout.name, core_.GetReplicaId(), position.epoch, position.seq);
+      core_.log.SetSuspect(true);
+      RejectWriter(RejectionReason::kSuspect);
+      return ReleaseClaim();
+    }
+    const bool may_be_following = claim_ && claim_->is_established && claim_->may_follow;
+    if (!may_be_following && core_.CanServeData() && !core_.is_resetting)
+      core_.CommitIfInLog(position);
+  }
+}
+
 void PromiseHandler::OnAttach(const AttachRequest& request, const ReplyAddress& writer) {
+  ApplyWitnessedCommits(request);
   std::optional<RejectionReason> reason = FindRejectionReason(request);
   if (!reason && (!core_.log.HasSpaceForAttach() || !layouts_.AdoptLayout(request.layout))) {
     reason = RejectionReason::kNoSpace;
@@ -183,6 +218,11 @@ void PromiseHandler::SendPromise(const ReplyAddress& writer, uint64_t request_id
   // blocks which that peer deferred earlier are unchanged.
   LogPosition deferral_position = core_.metadata.deferral_position;
   if (core_.resync_base) deferral_position = std::min(deferral_position, *core_.resync_base);
+  // A forced recovery may continue a log that had not caught up with its writer's.
+  EpochHistory missed_epochs = core_.metadata.missed_epochs;
+  std::erase_if(missed_epochs, [this](const EpochRecord& record) {
+    return record.first_seq > core_.log.GetLastPosition().seq;
+  });
   writer.Send(AttachReply{.request_id = request_id,
                           .last_position = core_.GetVotingPosition(),
                           .epochs = core_.log.GetEpochs(),
@@ -196,7 +236,8 @@ void PromiseHandler::SendPromise(const ReplyAddress& writer, uint64_t request_id
                           .is_unverified = core_.metadata.is_unverified,
                           .ownership_proof = CreateOwnershipProof(writer.link->peer, core_),
                           .deferral_position = deferral_position,
-                          .accepts_holders = AcceptsHolders()});
+                          .accepts_holders = AcceptsHolders(),
+                          .missed_epochs = std::move(missed_epochs)});
 }
 
 EpochHistory PromiseHandler::GetEarlierEpochs() const {

@@ -69,6 +69,7 @@ class PromiseHandler {
   Task<> RestartReaderAfterSwitch();
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);
   EpochHistory GetEarlierEpochs() const;
+  void ApplyWitnessedCommits(const AttachRequest& request);
   uint64_t GetLastSessionId() const;
 
   Replica& replica_;

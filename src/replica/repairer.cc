@@ -102,7 +102,8 @@ Task<> Repairer::SaveRecord() {
   co_await Sleep(core_.loop, Duration::zero());  // One journal record covers a batch of blocks.
   co_await core_.context.GetStore().WaitForFormatVersion(kFeatureFormatVersion);
   // On a full file system, the rest of the journal is reserved for deletions.
-  while (!core_.log.HasSpaceForAttach()) co_await Sleep(core_.loop, kMaxRetryDelay);
+  while (!core_.context.GetStore().HasSpaceForDamageRecord())
+    co_await Sleep(core_.loop, kMaxRetryDelay);
   is_save_pending_ = false;
   core_.metadata.damage = record_;
   core_.SaveMetadata();

@@ -68,6 +68,7 @@ struct ResyncRecord {
 };
 
 inline constexpr size_t kMaxSavedEpochCount = 64;
+inline constexpr size_t kMaxMissedEpochCount = 64;
 
 // What a replica keeps in its ReplicaLog's metadata record. It is part of the disk format.
 struct ReplicaMetadata {
@@ -84,7 +85,11 @@ struct ReplicaMetadata {
   // The last kMaxSavedEpochCount epochs of that writer's log. The log itself forgets an epoch as
   // soon as a later one is stable.
   EpochHistory matched_epochs;
-  CommitWitness witness;  // From the last MarkRequest that had one.
+  // The first committed epochs that start after `released_seq` and have left `matched_epochs`. They
+  // show whether a member that was absent for that long has diverged.
+  EpochHistory missed_epochs;
+  uint64_t released_seq = 0;  // The highest LogMarks::released_seq. It may be saved late.
+  CommitWitness witness;      // From the last MarkRequest that had one.
   // See ReplicaStatus for both.
   bool is_diverged = false;
   bool is_unverified = false;
@@ -113,6 +118,8 @@ struct ReplicaMetadata {
     visit(200, self.witness);
     visit(10, self.deletion_generation);
     visit(2, self.matched_epochs);
+    visit(86, self.missed_epochs);
+    visit(87, self.released_seq);
     visit(3, self.is_diverged);
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/units.h"
@@ -16,6 +17,7 @@ class WitnessService;
 
 struct ReplicaOptions {
   LayoutKey layout_key{};
+  std::string address;  // At which the store is registered. Empty if it is not.
   // An upper limit for the resyncs of one store. A node pools those of its stores in `budget`.
   std::optional<uint64_t> resync_bytes_per_second;
   // Replaces the rate that follows from `scrub_interval`. 0 disables the scrub.

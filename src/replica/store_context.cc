@@ -7,6 +7,7 @@ StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& 
     : loop_(loop),
       store_(store),
       layout_key_(options.layout_key),
+      address_(options.address),
       run_(run),
       peers_(loop, store.GetIdentity().cluster_id),
       background_(loop, run.budget, store.GetShardCount()) {}

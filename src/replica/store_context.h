@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
@@ -33,6 +34,7 @@ class StoreContext {
   ScrubProgress& GetScrubProgress() { return *run_.scrub_progress; }
   RequestTotals& GetClientReads() { return client_reads_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
+  const std::string& GetAddress() const { return address_; }  // See ReplicaOptions.
   uint64_t GetRunId() const { return run_.id; }
   StoreProgress GetInitialProgress() const { return run_.initial_progress; }
 
@@ -40,6 +42,7 @@ class StoreContext {
   EventLoop& loop_;
   Store& store_;
   const LayoutKey layout_key_;
+  const std::string address_;
   const StoreRun run_;
   StoreClient peers_;
   BackgroundScheduler background_;

@@ -69,6 +69,19 @@ Task<> ChecksumTable::LoadForCompaction(uint32_t extent, Buffer home_page) {
   }
 }
 
+// A device that fails every read says nothing about the page, and must keep taking writes.
+Task<bool> ChecksumTable::VerifyHomePageWrite(uint32_t extent, Buffer home_page) {
+  const Buffer stored_page = Buffer::Allocate(kBlockSize);
+  for (uint32_t failure_count = 0; failure_count < kMinReadAttemptCount; ++failure_count) {
+    const bool is_readable =
+        co_await device_.ReadAndWait(superblock_.GetChecksumPageOffset(extent), stored_page);
+    if (is_readable) co_return std::ranges::equal(stored_page.span(), home_page.span());
+    const bool is_device_readable = co_await device_.IsSuperblockReadable();
+    if (!is_device_readable) co_return true;
+  }
+  co_return false;
+}
+
 Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
   const uint32_t first_extent = write.group_index * kGroupExtents;
@@ -108,12 +121,17 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
       if (!is_readable) old_home_page = {};
     }
     if (group.is_removed[extent - first_extent]) continue;
+    // The new version is not known to invalidate a page that could not be read.
+    const bool needs_verification = write.version != 0 && old_home_page.empty();
     co_await LoadForCompaction(extent, std::move(old_home_page));
-    co_await device_.WriteAndWait(
-        superblock_.GetChecksumPageOffset(extent),
-        EncodeHomePage(superblock_, extent, *Find(extent), delta.GetHomeVersion(extent)),
-        Device::Durability::kAfterSync);
+    const Buffer home_page =
+        EncodeHomePage(superblock_, extent, *Find(extent), delta.GetHomeVersion(extent));
+    co_await device_.WriteAndWait(superblock_.GetChecksumPageOffset(extent), home_page,
+                                  Device::Durability::kAfterSync);
     ++write.home_page_count;
+    if (!needs_verification) continue;
+    const bool is_stored = co_await VerifyHomePageWrite(extent, home_page);
+    if (!is_stored) delta.MarkLost(extent);
   }
   for (uint32_t slot = 0; slot < kGroupExtents; ++slot) {
     if (exported_extents[slot])

@@ -198,6 +198,10 @@ void DeltaPage::AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page)
       *std::find_if(kVersionIncrements.begin(), kVersionIncrements.end() - 1, invalidates_old_page);
 }
 
+void DeltaPage::MarkLost(uint32_t extent) {
+  sectors_[extent % kGroupExtents / kSectorExtents].flags |= kLostFlag << extent % kSectorExtents;
+}
+
 void DeltaPage::ResetExtent(HomePageVersion home_page) {
   Sector& sector = sectors_[home_page.extent % kGroupExtents / kSectorExtents];
   const size_t slot = home_page.extent % kSectorExtents;

@@ -66,6 +66,8 @@ class DeltaPage {
   // Selects a version for the next home page of `extent` under which `old_home_page`, its content
   // on the disk, is invalid. `old_home_page` is null if it is unreadable.
   void AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page);
+  // Makes the checksums of `extent` without an entry unknown, whatever its home page holds.
+  void MarkLost(uint32_t extent);
   // Forgets what the page has for the extent, whose home page has all of its checksums.
   void ResetExtent(HomePageVersion home_page);
   uint8_t GetHomeVersion(uint32_t extent) const;

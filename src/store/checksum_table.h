@@ -180,6 +180,9 @@ class ChecksumTable {
   Task<bool> WaitAfterReadError(uint32_t& failure_count);
   Task<Buffer> ReadDeltaPageForCompaction(uint32_t group_index);
   Task<> LoadForCompaction(uint32_t extent, Buffer home_page);
+  // Returns false if the disk does not return `home_page`, which was just written for `extent`,
+  // although it reads other blocks.
+  Task<bool> VerifyHomePageWrite(uint32_t extent, Buffer home_page);
 
   // Sets the new delta page, and writes the home pages of the extents whose entries it drops.
   Task<> WriteHomePages(GroupWrite& write);

@@ -46,6 +46,9 @@ class DiskStore final : public Store {
   bool IsDeviceWriteOnly() const override { return core_.device.IsWriteOnly(); }
   Task<bool> IsDeviceReadable() override { return core_.device.IsSuperblockReadable(); }
   uint64_t GetReadErrorCount() const override { return core_.device.GetReadErrorCount(); }
+  bool HasSpaceForDamageRecord() const override {
+    return !core_.device.IsWaitingForSpace() || core_.throttle.HasSpaceForDamageRecord();
+  }
   std::string DescribeSpaceShortage() const override;
   const DurationHistogram& GetJournalWriteLatency() const override {
     return core_.journal.GetWriteLatency();

@@ -128,6 +128,8 @@ class Store {
   virtual Task<bool> IsDeviceReadable() = 0;
   // The failed reads of blocks since the store was opened, without checksum mismatches.
   virtual uint64_t GetReadErrorCount() const = 0;
+  // Like ReplicaLog::HasSpaceForAttach, with a share of the journal that attaches cannot use up.
+  virtual bool HasSpaceForDamageRecord() const = 0;
   // Returns why writes wait until an operator frees space, or an empty string.
   virtual std::string DescribeSpaceShortage() const = 0;
   // From the submission of each journal write to its completion.

@@ -28,6 +28,10 @@ constexpr int64_t kMaxDebtBlocks = 2 * kMaxCreditBlocks;
 constexpr uint32_t kTotalWindowBlocks = 8192;
 constexpr uint64_t kMaxDeletionReserveSize = 8 * kMiB;
 
+uint64_t GetDeletionReserveSize(uint64_t journal_size) {
+  return std::min(journal_size / 32, kMaxDeletionReserveSize);
+}
+
 // Returns the flush rate over the admitted rate.
 double ComputeSlowdown(double fill) {
   if (fill <= kTargetFill)
@@ -58,8 +62,13 @@ bool Throttle::FitsInReserve(uint32_t cost) const {
 }
 
 bool Throttle::HasSpaceForAttach() const {
-  const uint64_t reserve_size = std::min(journal_size_ / 32, kMaxDeletionReserveSize);
-  return journal_.GetHead() - journal_.GetTail() < journal_size_ - reserve_size;
+  return journal_.GetHead() - journal_.GetTail() <
+         journal_size_ - GetDeletionReserveSize(journal_size_);
+}
+
+bool Throttle::HasSpaceForDamageRecord() const {
+  return journal_.GetHead() - journal_.GetTail() <
+         journal_size_ - GetDeletionReserveSize(journal_size_) / 2;
 }
 
 double Throttle::GetFill() const {

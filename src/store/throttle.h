@@ -27,6 +27,8 @@ class Throttle {
   bool FitsInReserve(uint32_t cost) const;
   // Whether the free space exceeds the reserve for deletions.
   bool HasSpaceForAttach() const;
+  // Whether it exceeds half of that reserve.
+  bool HasSpaceForDamageRecord() const;
   void Remove(ThrottleAccount& account);
   uint32_t GetWindowBlocks() const;
   // The recent admitted rate over the flush rate. It is zero until the throttle has been active.

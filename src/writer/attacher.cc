@@ -88,7 +88,8 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
                     .mode = mode_,
                     .owner_name = options_.owner_name,
                     .layout = layout_,
-                    .ended_session_id = handler_.GetEndedSessionId()});
+                    .ended_session_id = handler_.GetEndedSessionId(),
+                    .witnessed_commits = handler_.ListWitnessedCommits()});
   }
 }
 
@@ -167,16 +168,29 @@ bool Attacher::HasRecoverySinceCommit() const {
           HasRecoveryGenerationJump(committed_generation_, layout_.generation));
 }
 
-// Only this session knows of the loss. If it stopped, its client would reconnect and read old data.
-// It keeps its claims instead, and attaches again under the layout of a forced recovery.
-void Attacher::WaitForForcedRecovery() {
+std::optional<LogPosition> Attacher::FindLostCommit(const AttachReply& promise) const {
+  const EpochHistory epochs = GetFullHistory(promise);
+  for (const LogPosition position : handler_.ListWitnessedCommits()) {
+    if (promise.last_position < position || promise.last_position.seq < position.seq ||
+        HasReplacedEntry(epochs, position) || HasReplacedEntry(promise.missed_epochs, position)) {
+      return position;
+    }
+  }
+  return std::nullopt;
+}
+
+// Only this session may know of the loss. If it stopped, its client could reconnect elsewhere and
+// read old data. It keeps its claims instead, until a member with the entry promises too, or until
+// the layout of a forced recovery arrives.
+void Attacher::WaitForForcedRecovery(uint64_t lost_seq) {
   if (std::exchange(has_reported_loss_, true)) return;
   loop_.CountEvent("writer.committed_entries_lost");
   spdlog::error(
       "volume {0}: the highest log lacks acknowledged writes up to seq {1}, because a disk was "
-      "rolled back. Requests wait. Stop the nodes that ran with that disk, and run `walbd volume "
-      "force-recover {0}`",
-      layout_.name, handler_.GetMarks().commit_seq);
+      "rolled back. Requests wait. If they still do with all nodes running, stop the nodes that "
+      "ran "
+      "with that disk, and run `walbd volume force-recover {0}`",
+      layout_.name, lost_seq);
 }
 
 bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
@@ -362,12 +376,15 @@ void Attacher::AdoptHighestLog() {
   const bool is_recovered = HasRecoverySinceCommit();
   if (LacksCommittedEntries(promise) || may_hide_loss) {
     if (mode_ != AttachMode::kMaintenance && committed_epoch_ != 0 && !is_recovered) {
-      WaitForForcedRecovery();
+      WaitForForcedRecovery(handler_.GetMarks().commit_seq);
       return;
     }
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was recovered to an earlier state", layout_.name)});
     return;
+  }
+  if (const auto lost_commit = FindLostCommit(promise)) {
+    return WaitForForcedRecovery(lost_commit->seq);
   }
   // A forced recovery commits the entries of one journal, and an acknowledged write needs two.
   const std::optional<size_t> adopted_count =
@@ -381,6 +398,7 @@ void Attacher::AdoptHighestLog() {
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
   earlier_epochs_ = promise.earlier_epochs;
+  missed_epochs_ = promise.missed_epochs;
   epochs_.push_back({.epoch = requested_epoch_,
                      .first_seq = promise.last_position.seq + 1,
                      .session_id = plan->last_session_id,
@@ -402,7 +420,8 @@ void Attacher::FollowPromisedMembers() {
                           .epochs = epochs_,
                           .last_resent_seq = handler_.GetWindow().GetLastResentSeq(),
                           .earlier_epochs = earlier_epochs_,
-                          .deferral_position = deferral_position};
+                          .deferral_position = deferral_position,
+                          .missed_epochs = missed_epochs_};
     policy_.CompleteFollowRequest(request);
     member->Follow(request);
   }

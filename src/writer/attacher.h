@@ -78,7 +78,8 @@ class Attacher {
     virtual void OnAttached() = 0;
     virtual void OnStopped(Error error) = 0;  // It may destroy the attacher.
     virtual void OnLayoutRefreshNeeded() = 0;
-    virtual uint64_t GetEndedSessionId() const = 0;  // See AttachRequest.
+    virtual uint64_t GetEndedSessionId() const = 0;                     // See AttachRequest.
+    virtual std::vector<LogPosition> ListWitnessedCommits() const = 0;  // See AttachRequest.
     virtual const LogMarks& GetMarks() const = 0;
     virtual const LogWindow& GetWindow() const = 0;
   };
@@ -131,7 +132,9 @@ class Attacher {
   void StopForcing();
   bool LacksCommittedEntries(const AttachReply& promise) const;
   bool HasRecoverySinceCommit() const;
-  void WaitForForcedRecovery();
+  // Returns a witnessed commit that the log of `promise` lacks.
+  std::optional<LogPosition> FindLostCommit(const AttachReply& promise) const;
+  void WaitForForcedRecovery(uint64_t lost_seq);
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   void YieldToClient(std::string message);
   // Returns true if `plan` needs an epoch. Otherwise stops the session: with the plan's error, or
@@ -169,6 +172,7 @@ class Attacher {
   uint64_t committed_generation_ = 0;
   EpochHistory epochs_;
   EpochHistory earlier_epochs_;  // See AttachReply.
+  EpochHistory missed_epochs_;   // See AttachReply.
   bool has_reported_loss_ = false;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.

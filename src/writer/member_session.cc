@@ -122,6 +122,7 @@ void MemberSession::Follow(const FollowRequest& request) {
   WALBD_CHECK(state_ == State::kPromised);
   state_ = State::kMatching;
   space_grants_ = {};
+  last_resent_seq_ = request.last_resent_seq;
   RecordSentMarks(request.marks);
   exchange_->Send(request);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -81,10 +82,14 @@ class MemberSession : private Exchange::Handler {
   bool HasAnsweredProbe() const {
     return IsRejectedFor(RejectionReason::kStaleEpoch) || IsRejectedFor(RejectionReason::kOwned);
   }
-  // The seq up to which this member counts toward commit and can serve reads.
+  // The seq up to which this member counts toward commit and can serve reads. A write-only member
+  // helps to start an epoch, which its replacement needs, and is no copy of a later write.
   uint64_t GetCountedSeq() const {
-    return IsFollowing() && !progress_.is_resyncing ? progress_.durable_seq : 0;
+    if (!IsFollowing() || progress_.is_resyncing) return 0;
+    return IsWriteOnly() ? std::min(progress_.durable_seq, last_resent_seq_)
+                         : progress_.durable_seq;
   }
+  bool IsWriteOnly() const { return IsFollowing() && progress_.is_write_only; }
   // Returns true for the first promise of each run of an unverified member.
   bool RecordUnverifiedRun() {
     return HasPromised() && promise_.is_unverified &&
@@ -173,6 +178,7 @@ class MemberSession : private Exchange::Handler {
   uint64_t unverified_run_id_ = 0;
   ProgressReceipt receipt_;
   std::string connection_error_;
+  uint64_t last_resent_seq_ = 0;  // See FollowRequest.
   uint64_t sent_seq_ = 0;
   uint64_t in_flight_cost_ = 0;  // When an entry was last sent.
   LogMarks sent_marks_;

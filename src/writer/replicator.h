@@ -82,6 +82,9 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnStopped(Error error) override;
   void OnLayoutRefreshNeeded() override;
   uint64_t GetEndedSessionId() const override { return witness_.GetEndedSessionId(); }
+  std::vector<LogPosition> ListWitnessedCommits() const override {
+    return witness_.ListWitnessedCommits();
+  }
   const LogMarks& GetMarks() const override { return marks_; }
   const LogWindow& GetWindow() const override { return window_; }
 

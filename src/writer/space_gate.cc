@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSpaceRetryInterval = 20ms;
 
 bool CanAcknowledge(const MemberSession& member) {
-  return member.IsFollowing() && !member.GetProgress().is_resyncing;
+  return member.IsFollowing() && !member.GetProgress().is_resyncing && !member.IsWriteOnly();
 }
 
 bool NeedsRequests(const MemberSession& member) {
@@ -34,10 +34,13 @@ bool SpaceGate::IsActive() const {
 }
 
 std::optional<size_t> SpaceGate::SelectNextEntry() const {
-  if (!IsActive()) return 0;
-  // Without a quorum the write enters the log, where a resyncing member notices that it waits.
+  const bool has_write_only_member = std::ranges::any_of(members_, &MemberSession::IsWriteOnly);
+  if (!has_write_only_member && !IsActive()) return 0;
+  // Without a quorum the write enters the log, where a resyncing member notices that it waits. But
+  // the next epoch's start would commit it with the vote of a write-only member.
   const bool has_quorum =
       layout_.HasQuorum([this](size_t index) { return CanAcknowledge(*members_[index]); });
+  if (!has_quorum && has_write_only_member) return std::nullopt;
   return window_.FindReadyEntry([&](const LogEntry& entry) {
     return entry.kind != EntryKind::kWrite || layout_.HasQuorum([&](size_t index) {
       MemberSession& member = *members_[index];

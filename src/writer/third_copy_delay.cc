@@ -40,6 +40,7 @@ TimePoint ThirdCopyDelay::ComputeSendTime(TimePoint deadline) const {
   const uint64_t sent_seq = member.GetSentSeq();
   const auto is_counted = [this](size_t index) {
     return index != member_index_ && members_[index]->IsStreaming() &&
+           !members_[index]->IsWriteOnly() &&
            members_[index]->GetCountedSeq() >= window_.GetLastResentSeq();
   };
   if (!member.IsStreaming() || sent_seq + 1 < window_.GetFirstSeq() || sent_seq >= last_seq_ ||

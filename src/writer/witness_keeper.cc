@@ -25,6 +25,9 @@ void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout, uint64_t clien
     witness_.commits.push_back({.member_key = ComputeMemberKey(member->GetMember())});
   }
   const bool is_first_layout = std::exchange(witness_.generation, layout.generation) == 0;
+  std::erase_if(witnessed_commits_, [this](const WitnessedCommit& commit) {
+    return PrecedesForcedRecovery(commit.generation);
+  });
   if (!is_first_layout || client_.GetWitnessStorage() == nullptr) return;
   slot_ = client_.GetWitnessStorage()->OpenSlot(layout.volume_id);
   unrecorded_session_id_ = client_session_id;
@@ -40,10 +43,40 @@ bool WitnessKeeper::AdoptAnsweredWitnesses() {
   return is_raised;
 }
 
+// A forced recovery, which skips this many generations, accepts its survivor's older state.
+bool WitnessKeeper::PrecedesForcedRecovery(uint64_t generation) const {
+  return generation + kGenerationGap <= witness_.generation;
+}
+
+std::vector<LogPosition> WitnessKeeper::ListWitnessedCommits() const {
+  std::vector<LogPosition> positions;
+  positions.reserve(witnessed_commits_.size());
+  for (const WitnessedCommit& commit : witnessed_commits_) positions.push_back(commit.position);
+  return positions;
+}
+
+bool WitnessKeeper::AddWitnessedCommit(const WitnessedCommit& commit) {
+  if (commit.position == LogPosition()) return false;
+  const bool is_highest = std::ranges::all_of(
+      witnessed_commits_, [&](const auto& known) { return known.position < commit.position; });
+  const auto same_epoch = std::ranges::find_if(witnessed_commits_, [&](const auto& known) {
+    return known.position.epoch == commit.position.epoch;
+  });
+  if (same_epoch != witnessed_commits_.end()) {
+    if (same_epoch->position < commit.position) *same_epoch = commit;
+  } else if (witnessed_commits_.size() < kMaxWitnessedCommits) {
+    witnessed_commits_.push_back(commit);
+  } else if (is_highest) {
+    witnessed_commits_.back() = commit;  // The first ones are those that no replica may have.
+  }
+  return is_highest;
+}
+
 bool WitnessKeeper::Adopt(const CommitWitness& witness) {
-  // A forced recovery, which skips this many generations, accepts its survivor's older state.
-  if (witness.generation + kGenerationGap <= witness_.generation) return false;
+  if (PrecedesForcedRecovery(witness.generation)) return false;
   bool is_raised = false;
+  for (const MemberCommit& commit : witness.commits)
+    is_raised |= AddWitnessedCommit({commit.position, witness.generation});
   for (const auto& member : members_) {
     const auto commit = std::ranges::find(witness.commits, ComputeMemberKey(member->GetMember()),
                                           &MemberCommit::member_key);
@@ -68,6 +101,10 @@ void WitnessKeeper::CollectCommits() {
 
 void WitnessKeeper::OnCommit() {
   has_unsent_commit_ = true;
+  WitnessedCommit commit{.generation = witness_.generation};
+  for (const auto& member : members_)
+    commit.position = std::max(commit.position, member->GetCommitted());
+  witnessed_commits_.assign(1, commit);
   if (!slot_) return;
   if (unrecorded_session_id_ != 0) slot_->SetSessionId(std::exchange(unrecorded_session_id_, 0));
   CollectCommits();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "protocol/commit_witness.h"
 #include "writer/member_session.h"
@@ -9,7 +10,8 @@ namespace walbd {
 
 // Passes the positions that a session's members have committed to later sessions, through the
 // other members and through the client's WitnessStorage. Each MemberSession presents its position
-// in its attach requests, and a replica that lacks the position declares itself suspect.
+// in its attach requests, and a replica that lacks the position declares itself suspect. Every
+// position also binds the volume as a whole, wherever its member is now: see ListWitnessedCommits.
 class WitnessKeeper {
  public:
   // Each witness costs a member one metadata record in its journal.
@@ -24,6 +26,8 @@ class WitnessKeeper {
   void OnSessionsCreated(const VolumeLayout& layout, uint64_t client_session_id);
   // See AttachRequest::ended_session_id.
   uint64_t GetEndedSessionId() const { return slot_ ? slot_->GetEndedSessionId() : 0; }
+  // Returns the positions that every log from now on must contain, at most one of each epoch.
+  std::vector<LogPosition> ListWitnessedCommits() const;
   // Adopts the witnesses in the members' last answers. Returns true if that has raised a position,
   // which the promises that were requested earlier do not cover.
   bool AdoptAnsweredWitnesses();
@@ -33,12 +37,23 @@ class WitnessKeeper {
   void SendIfDue();
 
  private:
+  struct WitnessedCommit {
+    LogPosition position;
+    uint64_t generation = 0;  // See CommitWitness.
+  };
+
   bool Adopt(const CommitWitness& witness);
+  // Returns true if `commit` is above all the known ones.
+  bool AddWitnessedCommit(const WitnessedCommit& commit);
+  bool PrecedesForcedRecovery(uint64_t generation) const;
   void CollectCommits();
 
   StoreClient& client_;
   const MemberSessions& members_;
   CommitWitness witness_;  // Its commits are ordered like `members_`.
+  // The session's last commit, which stands for all those before it, and the ones that it has heard
+  // of since. A later epoch's position may be on a log that has replaced an earlier epoch's.
+  std::vector<WitnessedCommit> witnessed_commits_;
   std::unique_ptr<WitnessStorage::Slot> slot_;
   uint64_t unrecorded_session_id_ = 0;  // Until the first commit.
   bool has_unsent_commit_ = false;

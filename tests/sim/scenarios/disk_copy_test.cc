@@ -294,6 +294,26 @@ TEST_P(DiskCopyTest, R17CopyOfARestoredCleanStopDoesNotFormAQuorum) {
   ExpectReadWaitsForB();
 }
 
+TEST_P(DiskCopyTest, R17FormerHolderDoesNotFormAQuorumAfterARestoreOfEtcd) {
+  const auto backup = scenario.GetMetadataServer().TakeSnapshot();
+  Stop(original);
+  NodeHost& new_holder = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(new_holder);
+  scenario.RunFor(30s);
+  scenario.GetNode(kC).Kill();
+  WriteInNewSession();
+  new_holder.Kill();
+  scenario.GetNode(kB).Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  ExpectStart(scenario.GetNode(kC));
+  ExpectStart(original);
+  scenario.RunFor(30s);
+  ExpectReadWaitsForB();
+  // The restored etcd does not list the new holder's node.
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      ConfirmCatalog(scenario.GetAdminAccess(), /*ignores_absent_stores=*/true)));
+}
+
 TEST_P(DiskCopyTest, R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd) {
   original.SetMetadataFaults({.is_partitioned = true});
   const DiskImage image = original.GetDisk().TakeSnapshot();

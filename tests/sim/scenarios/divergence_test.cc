@@ -28,6 +28,31 @@ VolumeStatus FetchVolumeStatus(Scenario& scenario) {
   return scenario.FetchClusterStatus().value().volumes.at(0);
 }
 
+// Keeps one volume's witness across its gateway's restarts.
+class MemoryWitnessStorage final : public WitnessStorage {
+ public:
+  std::unique_ptr<Slot> OpenSlot(uint64_t /*volume_id*/) override {
+    return std::make_unique<MemorySlot>(witness_);
+  }
+  // Has the effect of a new address for every member.
+  void ChangeMemberKeys() {
+    for (MemberCommit& commit : witness_.commits) ++commit.member_key;
+  }
+
+ private:
+  struct MemorySlot final : Slot {
+    explicit MemorySlot(CommitWitness& stored_witness) : stored(stored_witness) {}
+    CommitWitness Read() override { return stored; }
+    void Write(const CommitWitness& witness) override { stored = witness; }
+    void SetSessionId(uint64_t /*session_id*/) override {}
+    uint64_t GetEndedSessionId() const override { return 0; }
+
+    CommitWitness& stored;
+  };
+
+  CommitWitness witness_;
+};
+
 class DivergenceTest : public ScenarioTest {
  protected:
   // Leaves every node down, and A with an image from before a write that only A and B have.
@@ -35,12 +60,16 @@ class DivergenceTest : public ScenarioTest {
     scenario.WriteBlock(client, 0);
     scenario.RunFor(3s);
     scenario.GetNode(kC).Kill();
-    scenario.WriteBlock(client, 0);  // C is behind, so the controller will start an epoch.
+    WriteWithoutCAndRollBack(client);
+  }
+
+  void WriteWithoutCAndRollBack(Client& writer, Duration marks_delay = 200ms) {
+    scenario.WriteBlock(writer, 0);  // C is behind, so the controller will start an epoch.
     scenario.RunFor(3s);
     scenario.GetMetadataServer().SetDown(true);
     const DiskImage image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
-    lost_write_id = scenario.WriteBlock(client, kLostBlock);
-    scenario.RunFor(200ms);
+    lost_write_id = scenario.WriteBlock(writer, kLostBlock);
+    scenario.RunFor(marks_delay);
     scenario.GetGateway(kFirstGateway).Pause();
     for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
     scenario.GetNode(kA).GetDisk().RestoreSnapshot(image);
@@ -48,7 +77,6 @@ class DivergenceTest : public ScenarioTest {
   }
 
   void ContinueWithoutB(int epoch_count) {
-    WriteAndRollBack();
     scenario.GetGateway(kFirstGateway).Kill();
     scenario.StartNodes({kA, kC});
     StartEpochs(scenario, epoch_count);
@@ -77,6 +105,7 @@ class DivergenceTest : public ScenarioTest {
     ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
   }
 
+  MemoryWitnessStorage witness_storage;
   Scenario scenario{GetParam(), {.volume_block_counts = {128}}};
   Client& client = scenario.Attach(kFirstGateway);
   uint64_t lost_write_id = 0;
@@ -84,6 +113,7 @@ class DivergenceTest : public ScenarioTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, DivergenceTest, ScenarioTest::GetSeeds());
 
 TEST_P(DivergenceTest, R9DivergedReplicaIsKeptAndReportedAcrossEpochsAndRestarts) {
+  WriteAndRollBack();
   ContinueWithoutB(3);
   const uint64_t replica_id = scenario.FetchReplicaStatus(kB).value().replica_id;
   scenario.GetNode(kB).Kill();
@@ -111,7 +141,20 @@ TEST_P(DivergenceTest, R9ForcedRecoveryFromTheDivergedReplicaRestoresTheWrite) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), kLostBlock), lost_write_id);
 }
 
+TEST_P(DivergenceTest, R9ReplicaThatReturnsAfterManyEpochsIsKeptAsDiverged) {
+  WriteAndRollBack();
+  ContinueWithoutB(3 * kManyEpochCount);
+  EXPECT_THAT(FetchVolumeStatus(scenario).problem, HasSubstr("the replica on node1 has diverged"));
+  OverwriteLostBlock();
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kB).GetDisk().Wipe();
+}
+
 TEST_P(DivergenceTest, R9ReplicaThatCannotProveItsLogComparesEveryBlock) {
+  // The epochs that C misses leave no room for those that B will miss.
+  scenario.GetNode(kC).Kill();
+  StartEpochs(scenario, kManyEpochCount);
+  WriteWithoutCAndRollBack(scenario.Attach(kFirstGateway));
   ContinueWithoutB(kManyEpochCount);
   CheckHealthBecomesOk(scenario);
   std::vector<std::optional<Hash128>> hashes;
@@ -140,6 +183,61 @@ TEST_P(DivergenceTest, R9LiveWriterCatchesARollbackAfterAnotherWritersEpoch) {
   ASSERT_EQ(scenario.GetEventCount("writer.fenced"), 0);
   ForceRecoveryFromB();
   EXPECT_EQ(scenario.ReadBlock(client, kLostBlock), lost_write_id);
+}
+
+TEST_P(DivergenceTest, R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch) {
+  client.session.Close();
+  GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  Client& writer = scenario.Attach(kFirstGateway);
+  scenario.RunFor(3s);
+  scenario.GetNode(kC).Kill();
+  WriteWithoutCAndRollBack(writer, /*marks_delay=*/0s);  // B does not know of the commit.
+  gateway.Kill();
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  ASSERT_EQ(FetchVolumeStatus(scenario).current_replica_count, 2);
+
+  gateway.Start();
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  Client& reader = scenario.BeginAttach(kFirstGateway);
+  scenario.RunFor(30s);
+  EXPECT_FALSE(reader.session.IsAttached());
+
+  // The finding outlives the gateway, and binds the writers that have no witness.
+  gateway.Kill();
+  scenario.StartNodes({kB});
+  scenario.RunFor(60s);
+  EXPECT_EQ(FetchVolumeStatus(scenario).health, Health::kUnavailable);
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan = simulation.RunTask(
+      PlanForcedRecoveryFrom(scenario.GetAdminAccess(), scenario.GetVolume().name, "node1"));
+  ASSERT_TRUE(plan) << plan.error().message;
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  gateway.Start();
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), kLostBlock), lost_write_id);
+}
+
+TEST_P(DivergenceTest, R9WitnessAppliesAfterTheOldDiskHasChangedItsAddress) {
+  client.session.Close();
+  GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  Client& writer = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kC).Kill();
+  WriteWithoutCAndRollBack(writer);
+  gateway.Kill();
+  witness_storage.ChangeMemberKeys();
+  scenario.GetControllers().front().Kill();
+  scenario.StartNodes({kA, kC});
+  gateway.Start();
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  Client& reader = scenario.BeginAttach(kFirstGateway);
+  scenario.RunFor(60s);
+  EXPECT_FALSE(reader.session.IsAttached());
+  scenario.StartNodes({kB});
+  scenario.WaitUntilIdle(reader);
+  EXPECT_EQ(scenario.ReadBlock(reader, kLostBlock), lost_write_id);
 }
 
 class LogProofTest : public ScenarioTest {};

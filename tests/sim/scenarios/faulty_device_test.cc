@@ -147,13 +147,27 @@ TEST_P(WriteOnlyVoterTest, StatusCountsOneCopyBesideALostDisk) {
   scenario.GetControllers().front().Kill();
   ReplaceDisk(1);
   scenario.RunFor(20s);
-  scenario.WriteBlock(client, 0);
+  const uint64_t write_id = scenario.BeginWrite(client, 0);
   const VolumeStatus status = FetchStatus();
   EXPECT_EQ(status.health, Health::kDegraded);
   EXPECT_EQ(status.current_replica_count, 1);
   EXPECT_THAT(status.problem, HasSubstr("fails every read"));
   scenario.GetControllers().front().Start();
   ExpectFirstTwoMembersReplaced();
+  scenario.WaitUntilIdle(client);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(WriteOnlyVoterTest, WriteWaitsForASecondReadableCopy) {
+  scenario.GetControllers().front().Kill();
+  scenario.RunFor(20s);
+  GetMemberNode(1).Kill();
+  const uint64_t write_id = scenario.BeginWrite(client, 0);
+  scenario.RunFor(30s);
+  EXPECT_FALSE(client.workload.IsIdle());
+  GetMemberNode(0).GetDisk().GetOptions().read_error_probability = 0;
+  scenario.WaitUntilIdle(client);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
 TEST_P(WriteOnlyVoterTest, DetachedVolumeIsRepairedBesideALostDisk) {

@@ -366,6 +366,43 @@ TEST_P(ResyncDamageTest, S9RestartFindsTheDeferredBlocksOfFormatVersion3) {
       {.initial_format_version = kMinRunningFormatVersion, .controller_count = 0}, GetParam(), 0);
 }
 
+TEST_P(ResyncDamageTest, S9RestartKeepsDamageAfterAttachesHaveUsedUpTheirReserve) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {256, 4 * kJournalBlocks, 256}});
+  Client& client = scenario.Attach(kFirstGateway);
+  Client& filler = scenario.Attach(kFirstGateway, AttachMode::kClient, {}, 1);
+  scenario.WriteBlock(client, 0);
+  scenario.WriteBlocks(filler, 1, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).GetDisk().SetFileSystemFull(true);
+  for (uint64_t block = kJournalBlocks; block < 4 * kJournalBlocks; ++block)
+    scenario.BeginWrite(filler, block);
+  scenario.RunFor(20s);
+  bool is_attached = true;
+  for (int count = 0; is_attached; ++count) {
+    ASSERT_LT(count, 2000);
+    Client& other = scenario.BeginAttach(kSecondGateway, AttachMode::kClient, {}, 2);
+    scenario.RunFor(1s);
+    is_attached = other.session.IsAttached();
+    other.session.Close();
+  }
+  scenario.GetNode(kC).Kill();
+  for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  scenario.RunFor(5s);
+  scenario.GetGateway(kFirstGateway).Kill();
+  for (const size_t index : {kA, kB}) {
+    ASSERT_EQ(scenario.FetchReplicaStatus(index).value().damaged_block_count, 1);
+  }
+  for (const size_t index : {kA, kB}) {
+    scenario.GetNode(index).Kill();
+    scenario.GetNode(index).ClearDiskFaults();
+  }
+  scenario.StartNodes({kA, kB});
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB})
+    EXPECT_EQ(scenario.FetchReplicaStatus(index).value().damaged_block_count, 1);
+}
+
 TEST(DamageRecordTest, CoversEveryBlockWithABoundedRegionCount) {
   constexpr uint64_t kStride = 4'294'967;
   DamageRecord record;

@@ -168,6 +168,39 @@ TEST_F(ChecksumTableTest, S9CompactionRepairsADamagedDeltaSectorFromMemory) {
   for (uint32_t extent = 0; extent < 12; ++extent) simulation_.RunTask(LoadAndVerify(extent));
 }
 
+// The parameter is the number of writes that the home page drops while it is unreadable.
+class UnreadableHomePageTest : public ChecksumTableTest,
+                               public testing::WithParamInterface<uint16_t> {};
+
+TEST_P(UnreadableHomePageTest, DroppedWritesMakeNoHoles) {
+  simulation_.RunTask(Compact());
+  const uint64_t offset = superblock_.GetChecksumPageOffset(0);
+  const std::vector<uint8_t> old_page = disk_.ReadBytes(offset, kBlockSize);
+  disk_.FailNextReads(offset, UINT32_MAX);
+  for (uint16_t index = 0; index < GetParam(); ++index) {
+    Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
+    simulation_.RunTask(Compact());
+    disk_.WriteBytes(offset, old_page);
+  }
+  disk_.CancelFailures();
+  Restart();
+  expected_[0].fill(superblock_.GetUnknownChecksum());
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
+TEST_P(UnreadableHomePageTest, WriteThatRepairsThePageLosesNothing) {
+  simulation_.RunTask(Compact());
+  for (uint16_t index = 0; index < GetParam(); ++index) {
+    disk_.MarkUnreadable(superblock_.GetChecksumPageOffset(0));
+    Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
+    simulation_.RunTask(Compact());
+  }
+  Restart();
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(WriteCounts, UnreadableHomePageTest, testing::Values(1, 3, 4));
+
 // The parameter is the number of compactions that write the home page but not the delta page.
 class InterruptedCompactionTest : public ChecksumTableTest,
                                   public testing::WithParamInterface<uint32_t> {};
