@@ -275,8 +275,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
   });
   if (!saved) co_return std::unexpected(std::move(saved.error()));
 
-  Result<std::unique_ptr<ExportHandle>> handle =
-      co_await Attach(disk, *layout, /*is_exclusive=*/!client.is_vhost_user);
+  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(
+      disk, *layout, /*is_exclusive=*/!client.is_vhost_user || disk->saved->IsNamed());
   if (handle) {
     disk->join_handle.reset();
     ++disk->use_count;

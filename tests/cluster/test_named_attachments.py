@@ -176,6 +176,19 @@ def test_uri_does_not_reach_a_later_attachment_of_its_name(hosts):
         "the later attachment is served")
 
 
+def test_vm_replaces_the_connection_of_another_client_of_its_attachment(hosts):
+    export_name = create_attachment(hosts, "job")
+    old = open_export(hosts, export_name)
+    old.pwrite(OLD_CONTENT, 0)
+    vm = hosts.start_vm(options=["--attachment", "job"])
+    vm.write(0, "a")
+    with pytest.raises(nbd.Error):
+        old.pwrite(OLD_CONTENT, 0)
+    with pytest.raises(nbd.Error):
+        open_export(hosts, export_name)
+    assert vm.read(0) == "a"
+
+
 @on_nbd
 def test_second_vm_with_the_same_attachment_is_refused(hosts):
     vm = start_named_vm(hosts, "job")

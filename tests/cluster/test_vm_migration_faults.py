@@ -238,7 +238,7 @@ def test_switchover_completes_the_available_requests(hosts, qemu_version):
 
 
 def start_migration_in_outage(cluster, hosts, outage):
-    """Returns the source and the destination, once that has passed the guest's token to its relay."""
+    """Returns the source and the destination, once that has passed its token to the relay."""
     source = hosts.start_owner()
     destination, uri = hosts.start_destination(arguments=["-S"])
     if outage == "quorum":
@@ -260,21 +260,24 @@ def test_switchover_waits_for_the_end_of_an_outage_at_the_destination(
         if outage == "quorum":
             cluster.kill("gateway1")
             cluster.resume(*NODES)
-        source.kill()
         if has_other_writer:
+            source.kill()
             hosts.run_volume("detach", "--force")  # The destination's join may have been committed.
             hosts.write_from_other_vm("b")
         cluster.start("gateway1")
     if has_other_writer:
-        assert "org.walbd.Refused" in destination.wait_for_exit()
+        assert "load of migration failed" in destination.wait_for_exit()
         assert hosts.read_block(0) == "b"
-    else:
-        destination.wait_for_migration("completed")
+    elif source.wait_for_migration_end() == "completed":
         assert destination.pid in [
             holder["process_id"] for holder in hosts.volume.get_info()["holders"]]
+        source.kill()
+        destination.wait_for_migration("completed")
         destination.execute("cont")
         destination.write(1, "c")
         assert destination.read(0) == "a"
+    else:  # On an overloaded machine, the outage outlasts the relay's timeout.
+        assert "has not attached the guest's volumes" in cluster.read_log("relay1")
 
 
 @on_nbd

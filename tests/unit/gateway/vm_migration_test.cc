@@ -146,7 +146,7 @@ TEST_F(VmMigrationTest, UnwritableStateDirectoryLosesNoState) {
   const auto destination = Open(3);
   const std::filesystem::path moved_directory = root / "moved";
   std::filesystem::rename(directory, moved_directory);
-  std::ofstream{directory};
+  std::ofstream(directory).close();
   auto crashed_device = ConnectDevice();
   crashed_device->SetDirtyLogEnabled(true);
   EXPECT_TRUE(Load(3, Save(1).value()));
@@ -165,7 +165,7 @@ TEST_F(VmMigrationTest, StateThatCannotBeSavedAnywhereFailsTheMigration) {
   const auto destination = Open(3);
   const std::string token = Save(1).value();
   std::filesystem::remove_all(directory);
-  std::ofstream{directory};
+  std::ofstream(directory).close();
   for (const uint32_t process_id : {1, 3}) {
     std::filesystem::create_directory(
         relay::GetFallbackStatePath(relay_directory, process_id).concat(".spare"));
