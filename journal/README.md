@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. A file
 describes the code of its time, and [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file for
-each bug, and [known issues](../docs/known-issues.md) lists the open ones.
+each bug, and [known issues](../README.md#known-issues) lists the open ones.
 
 ## Foundations
 
@@ -46,14 +46,17 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 - [How the controller replaces and deletes replicas](repair-and-deletion.md)
 - [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)
 - [One budget for background work](repair-budget.md)
+- [Repairs that end at any size](repair-progress.md)
 - [The replay](replay.md)
 - [A resync that keeps its progress, and flapping nodes](resync-progress.md)
+- [A resync that keeps its snapshots](snapshot-resync.md)
 - [One holder for a store id](store-holders.md)
 - [Which replica a forced recovery keeps](forced-recovery.md)
 
 ## Attachments and front ends
 
 - [A guest carries its volume's version](guest-versions.md)
+- [Every loaded guest is compared with the record](loaded-guests.md)
 - [Process files and the relay's protocol](process-files.md)
 - [The relay between QEMU and the gateway](vmstate-relay.md)
 - [Post-copy with a vhost-user disk](post-copy.md)
@@ -76,6 +79,7 @@ each bug, and [known issues](../docs/known-issues.md) lists the open ones.
 
 - [Noticing that etcd has gone back](catalog-epoch.md)
 - [One library of administrative operations](admin-operations.md)
+- [Commands that run late](late-commands.md)
 - [The contract for programs, and the REST API](rest-api.md)
 - [A block device on a host](host-devices.md)
 - [The CSI driver](csi-driver.md)

@@ -95,7 +95,7 @@ run_thread_tests() {
 # The scripts mostly wait for a timeout, and need root for their namespaces.
 run_known_issue_tests() {
   local pytest=(/usr/bin/python3 -B -m pytest tests/reproductions
-    --jobs $(($(get_job_count 2 5120) + 1)))
+    --jobs $(($(get_job_count 1 3072) + 1)))
   if ((EUID == 0)); then "${pytest[@]}"; else sudo "${pytest[@]}"; fi
 }
 
@@ -161,8 +161,8 @@ run_idle_work() {
   run_stages lint
 }
 
-# One script of the known issues waits for three minutes, so `shards` runs beside that stage. Each
-# of the two has half of the workers.
+# The scripts of the known issues mostly wait, so `shards` runs beside that stage. Each of the two
+# has half of the workers.
 run_shards_and_known_issues() {
   local -x WALBD_CORES=$(($(get_job_count 1 1) / 2))
   run_stages shards >"$log_directory/shards" 2>&1 &

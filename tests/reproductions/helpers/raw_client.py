@@ -1,5 +1,6 @@
 """A minimal pipelining NBD client, and a second network namespace for remote TLS clients."""
 import ctypes
+import glob
 import os
 import select
 import shutil
@@ -51,6 +52,8 @@ class RemoteHost:
         ):
             run(*prefix, "ip", "address", "add", f"{host}/24", "dev", device, check=True)
             run(*prefix, "ip", "link", "set", device, "up", check=True)
+        for path in glob.glob(cluster.path("**", "certificates.txt"), recursive=True):
+            os.unlink(path)  # The gateways are issued again.
         for name, port in self.ports.items():
             shutil.rmtree(cluster.path(name))
             run(

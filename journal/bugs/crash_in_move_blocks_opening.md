@@ -1,0 +1,22 @@
+# After a crash in a move, a store on a full file system does not open
+
+Status: open
+
+Found by a model that tested the store.
+
+**Trigger.** A combination: a node crashes between the third and fourth step of a shard move, and its file system is full at the next start.
+By reading, a file system that fills at that step holds the move there until a restart.
+
+**Symptom.** A read load starts a move. The node is killed once the target shard has checkpointed the replica. Another file fills its file
+system. The node is started, and an unrelated volume is deleted. Expected: the store serves, as it does after the same kill without a move,
+and the deletion frees its file system. Observed: the store never opens, so every volume on it is degraded. `status` says only `Connection
+refused`. The deletion exits 0 and frees nothing there. The store serves 0.3 s after another file is removed.
+
+**Cause.** `src/store/store_boot.cc` waits for the checkpoint that removes the source's copy, and that checkpoint needs a new block of the
+sparse log. `src/store/extent_reclaimer.cc` skips moved replicas, so nothing reports the removal earlier.
+
+**Related.** `src/store/checkpoint_log.cc` ([split_blocks_opening_on_full_file_system](split_blocks_opening_on_full_file_system.md)).
+
+**Attempts.** None. An untried fix: open the store, and keep only the moved replica offline until that checkpoint is durable.
+
+**Test.** `tests/reproductions/store/crash_in_move_blocks_opening.py` is expected to fail.
