@@ -12,6 +12,6 @@ did the same.
 **Fix.** The session that presents the rollback's id is admitted beside any handover, and writes to a read-only volume. `--read-only` is refused during a
 rollback.
 
-**Cost.** None.
+**Cost.** None. A rollback that is interrupted before it has started, as `volume info` shows, is canceled and not finished.
 
 **Test.** `RollbackTest.ControllerFinishesAnInterruptedRollbackAfterATakeover`.

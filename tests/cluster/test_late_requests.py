@@ -54,7 +54,8 @@ def test_rollback_whose_client_has_left_discards_no_later_write(cluster, listen_
     cluster.resume("controller0")
 
     def has_ended():
-        lines = [line for line in cluster.run("cluster", "audit").stdout.splitlines() if "roll volume" in line]
+        audit_log = cluster.run("cluster", "audit").stdout
+        lines = [line for line in audit_log.splitlines() if "roll volume" in line]
         return len(lines) == 2 and not any("started" in line for line in lines)
 
     cluster.wait_until(has_ended, "the late request ends")

@@ -53,7 +53,7 @@ Task<Status> ExecuteForStatus(ClusterAccess cluster, Operation operation) {
   co_return result ? Status() : std::unexpected(result.error());
 }
 
-Command MakeCommand(auto operation) {
+Command MakeCommand(const auto& operation) {
   return [operation](ClusterAccess cluster) { return ExecuteForStatus(cluster, operation); };
 }
 
