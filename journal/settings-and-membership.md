@@ -113,5 +113,5 @@ A volume has up to 32 labels, of 1 KiB together. Keys have ASCII letters, digits
 A rename keeps the id, the data, the snapshots and the grants. It is refused while the volume is attached, because gateways find
 a client's volume by name, and while it has a snapshot that has been cloned. The export name and the disk's serial number change with it.
 
-The replicas keep labels and names, so both survive a loss or a restore of etcd. A restore undoes a rename only if another record has the new name.
+The replicas keep labels and names, so both survive a loss or a restore of etcd. A restore [never undoes a rename](names-and-ids.md).
 Both need format version 4.

@@ -11,6 +11,7 @@ loses its disk, and the first returns. The snapshot is then listed again. No rea
 therefore keeps every snapshot that either lists.
 
 **Why it is open.** A layout records a deletion only by the snapshot's absence, which looks the same as a layout that never had it. Dropping such a snapshot could
-destroy a confirmed one. Recording each snapshot's marker generation in the layout would tell the two apart, and was not tried.
+destroy a confirmed one. The marker's generation would not tell the two apart: one layout may confirm a snapshot of an earlier marker while the other undoes its creation.
+Recording the generation of each snapshot's confirmation might, and was not tried.
 
 **Test.** `LayoutConflictSnapshotTest.DeletionOutlastsTheLossOfOneOfItsHolders`, which is expected to fail.

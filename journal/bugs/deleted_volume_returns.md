@@ -27,12 +27,12 @@ acknowledged before the replica knows that it is committed.
 - etcd is lost while a deletion is pending and has reached no store. *Proof:* the deletion has changed only etcd, so after the loss every disk is that of a
   cluster in which the volume was never deleted, and that volume must be restored. Refusing such a deletion would leave a volume whose nodes are gone
   undeletable. It needs `--ignore-unreachable`, and the command says that it is pending.
-- A deleted volume is listed while all stores with its tombstone are down. The running stores then have the state from before the deletion.
-  If the name was reused, a client that gives no volume id then reads the deleted volume. This is no proof: a controller that ran meanwhile, as in the
-  expected failure, or a gateway that has served the new volume could tell, but neither keeps tombstones.
+- A deleted volume is listed while all stores with its tombstone are down, if every controller has restarted since the deletion. A controller that runs through both reports the
+  loss. Otherwise, if the name was reused, a client that gives no volume id reads the deleted volume. This is no proof: a gateway that has served the new volume could tell.
   The attach advances the log, so the deleted volume is kept and reported when the stores return, and holds the name until it is deleted again. The new volume is intact.
-- A store keeps 2,000 tombstones. An older deletion that a restore undoes returns as a record without replicas.
+
+A deletion whose tombstone the stores have forgotten [is repeated too](restore_revives_old_deletion.md).
 
 **Tests.** `test_deleted_volume_stays_deleted`, and the deletion cases of `CatalogEpochTest`. The simulator's random runs fail if a volume returns
-whose tombstone a store has. `test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` and
-`test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore` are expected to fail.
+whose tombstone a store has. `test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore` has the running controller.
+`test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` is expected to fail.

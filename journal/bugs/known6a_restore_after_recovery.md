@@ -21,8 +21,8 @@ not seen it either. Or an operator gives those stores up. The discarded replicas
 what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
-The proof does not cover a controller that runs through the recovery and the restore, as `controller0` does in the expected failure. It has read the later
-epoch, so that history could be detected, but only stores and gateways are witnesses. A model that wrote none of the fix found this gap.
+The proof does not cover a controller that runs through the recovery and the restore, because it has read the later epoch. A model that wrote none of the fix found this gap.
+A controller is therefore a witness too, for as long as it runs (`CatalogEpochTest.ControllerAloneNoticesARestore`), and the expected failures restart theirs.
 
 **Two detectable cases,** which the first version of the gate missed:
 
@@ -35,7 +35,7 @@ waits while the catalog is unconfirmed and one of its own three nodes is down, w
 
 A confined gateway's report applies only to the volumes that the restored catalog grants to it. For any other volume, a true report equals a false one, with which
 that gateway could stop the attaches of other tenants. Signed epochs would tell them apart, but only a node or a controller has the key to check one.
-A recovery `--from` a kept replica that is no voter is noticed only by the confirmation.
+After a recovery from a replica that is no voter, [the voters' answers do not count](undone_recovery_from_kept_replica.md).
 
 No write is destroyed in any of these cases. When a witness returns, the record gets the recovered layout, and the replicas that served meanwhile are kept. `force-recover
 --from` chooses between the two sides.

@@ -140,8 +140,13 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
     record = co_await ReplaceMembers(cluster, std::move(*fresh_plan), options.unix_time);
   }
   if (!record) co_return std::unexpected(record.error());
+  // The plan of a recovery that only has to be finished has no survivor.
+  const Member* survivor = plan.record.layout.FindMember(plan.survivor.replica_id);
+  const bool is_from_voter = plan.record.state != VolumeState::kRecovering && survivor != nullptr &&
+                             survivor->role != MemberRole::kLearner;
   // A backup that lacks this epoch has the earlier record, or one that permits no attach.
-  const Status advanced = co_await AdvanceCatalogEpoch(cluster.metadata);
+  const Status advanced =
+      co_await AdvanceCatalogEpoch(cluster.metadata, std::nullopt, !is_from_voter);
   if (!advanced) co_return std::unexpected(advanced.error());
   record->state = VolumeState::kActive;
   record = co_await CommitVolumeRecord(cluster, *record);

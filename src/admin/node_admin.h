@@ -46,7 +46,10 @@ Task<Result<DrainProgress>> GetStoreDrainProgress(ClusterAccess cluster, std::st
 
 // Deletes the records of nodes. Fails with kConflict while a layout, in etcd or on a store, lists
 // one of their stores, or while one of them runs. A node that is started again joins as a new one.
-Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names);
+// Unless `ignores_absent_stores`, it also fails while the catalog is unconfirmed, and while the
+// nodes that do not answer could hold every replica of a volume whose record etcd has lost.
+Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names,
+                         bool ignores_absent_stores = false);
 
 // The maintenance ends after `duration`, a whole number of seconds. Starting it again extends it.
 Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration);

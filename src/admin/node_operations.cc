@@ -52,7 +52,7 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelStoreDrainOpera
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveNodesOperation& operation) {
   return ChangeNodes(cluster, operation.node_names, "remove",
-                     RemoveNodes(cluster, operation.node_names));
+                     RemoveNodes(cluster, operation.node_names, operation.ignores_absent_stores));
 }
 
 Task<Status> ExecuteOperation(ClusterAccess cluster, const StartMaintenanceOperation& operation) {

@@ -36,6 +36,7 @@ Task<Status> ExecuteOperation(ClusterAccess cluster, const CancelStoreDrainOpera
 
 struct RemoveNodesOperation {
   NodeNames node_names;
+  bool ignores_absent_stores = false;
 };
 Task<Status> ExecuteOperation(ClusterAccess cluster, const RemoveNodesOperation& operation);
 

@@ -209,7 +209,9 @@ Result<GatewayRecord> ClusterClient::FindGateway(std::string name, const VolumeL
 Result<std::string> ClusterClient::GetVolumeUri(ExportName name, const std::string& gateway_name,
                                                 bool requires_tcp) {
   Catalog catalog(*metadata_);
-  const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name.volume_name));
+  const Result<VolumeLayout> layout = loop_->RunTask(
+      catalog.LookUpVolume(name.volume_name, name.snapshot_name.empty() ? LookupTarget::kLiveBlocks
+                                                                        : LookupTarget::kSnapshot));
   if (!layout) return std::unexpected(layout.error());
   if (!name.snapshot_name.empty()) {
     const Result<SnapshotRecord> snapshot = FindSnapshot(*layout, name.snapshot_name);

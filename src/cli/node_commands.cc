@@ -17,6 +17,7 @@ struct NodeArguments {
   std::string rack;
   std::string store_name;  // Of `drain` and `undrain`.
   bool is_forced = false;
+  bool ignores_absent_stores = false;
   bool waits = false;
   uint32_t timeout_seconds = 0;  // 0 waits without a limit.
   uint32_t maintenance_seconds = 3600;
@@ -141,7 +142,8 @@ Status RunUndrain(ClusterClient& client, const NodeArguments& arguments, const N
 }
 
 Status RunRemove(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
-  return PrintChange(client.Execute(RemoveNodesOperation{names}), arguments, names, "Removed");
+  return PrintChange(client.Execute(RemoveNodesOperation{names, arguments.ignores_absent_stores}),
+                     arguments, names, "Removed");
 }
 
 Status RunMaintenanceStart(ClusterClient& client, const NodeArguments& arguments,
@@ -273,7 +275,9 @@ void AddNodeCommands(CommandLine& command_line) {
             [](const std::string& name) { return name.empty() ? "it is empty" : ""; }, ""));
   }
   AddNodeCommand<RunRemove>(command_line, node, arguments, "remove",
-                            "Forget stopped nodes that hold no replica");
+                            "Forget stopped nodes that hold no replica")
+      .add_flag("--ignore-absent-stores", arguments->ignores_absent_stores,
+                "Forget them although they may hold volumes that etcd has no record of");
   AddAdoptCommand(command_line, node);
 
   CLI::App& maintenance = *node.add_subcommand(

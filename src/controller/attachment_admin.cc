@@ -241,6 +241,12 @@ Task<Result<VolumeLayout>> DetachWithoutForce(ClusterAccess cluster, std::string
   const Status waited = co_await WaitForReturningClient(cluster, name);
   if (!waited) co_return std::unexpected(waited.error());
   Result<VolumeStatus> volume = co_await WaitUntilDetachable(cluster, name, removal);
+  if (volume && MayHaveReturningClient(*volume)) {
+    // The first wait may have missed the reservation of a node that had just restarted.
+    const Status has_expired = co_await WaitForReturningClient(cluster, name);
+    if (!has_expired) co_return std::unexpected(has_expired.error());
+    volume = co_await WaitUntilDetachable(cluster, name, removal);
+  }
   if (!volume) co_return std::unexpected(volume.error());
   // An interrupted detach is settled even if this one is refused.
   if (!volume->record.layout.settings.unsettled_detach) {

@@ -68,6 +68,7 @@ class CatalogConfirmer {
       status = co_await DropRecordsWithoutReplicas();
     }
     if (status) status = co_await RewriteOutdatedRecords();
+    if (status) status = co_await ActivateUsedVolumes();
     if (!status) co_return std::unexpected(status.error());
     if (!report_.was_unconfirmed) co_return std::move(report_);
     report_.silent_node_names = ListSilentNodes(topology_, survey_);
@@ -257,16 +258,36 @@ class CatalogConfirmer {
       if (records->empty()) break;
       // The holder of a name may turn out to be outdated when the absent stores answer.
       if (round == kMaxRewriteRounds) co_return has_all_evidence_ ? status : Status();
-      const auto rewrite = [&](size_t index) -> Task<> {
+      std::vector<Result<VolumeRecord>> results(records->size());
+      const IndexedTask rewrite = [&](size_t index) {
         const VolumeRecord& record = (*records)[index];
-        const Result<VolumeRecord> adopted = co_await AdoptNewerLayout(
-            cluster_, record, sources.at(record.layout.volume_id), has_all_evidence_);
-        if (adopted) cluster_.stores.GetLoop().CountEvent("controller.layout_adopted");
-        if (!adopted) status = std::unexpected(adopted.error());
+        const Member& source = sources.at(record.layout.volume_id);
+        return AssignResult(AdoptNewerLayout(cluster_, record, source, has_all_evidence_),
+                            results[index]);
       };
-      const IndexedTask start_task = rewrite;
-      co_await RunConcurrently(cluster_.stores.GetLoop(), records->size(), kMaxConcurrentRewrites,
-                               start_task);
+      EventLoop& loop = cluster_.stores.GetLoop();
+      co_await RunConcurrently(loop, results.size(), kMaxConcurrentRewrites, rewrite);
+      for (const Result<VolumeRecord>& adopted : results) {
+        if (adopted) loop.CountEvent("controller.layout_adopted");
+        if (!adopted) status = std::unexpected(adopted.error());
+      }
+    }
+    co_return Status();
+  }
+
+  // A record may be from the middle of the creation of a volume that has been attached since.
+  Task<Status> ActivateUsedVolumes() {
+    for (const auto& [volume_id, volume] : volumes_) {
+      const VolumeRecord* record = volume.record;
+      const auto is_ahead = [record](const ReplicaStatus* replica) {
+        return IsAheadOfRecord(*replica, *record);
+      };
+      if (record == nullptr || record->state != VolumeState::kCreating ||
+          std::ranges::none_of(volume.replicas, is_ahead)) {
+        continue;
+      }
+      const Result<std::optional<CheckedRecord>> checked = co_await CheckRecord(cluster_, *record);
+      if (!checked && has_all_evidence_) co_return std::unexpected(checked.error());
     }
     co_return Status();
   }

@@ -6,6 +6,7 @@
 
 #include "controller/format_upgrader.h"
 #include "controller/repair_scheduler.h"
+#include "metadata/catalog_witness.h"
 #include "metadata/format_status.h"
 #include "metadata/keys.h"
 #include "metadata/registration.h"
@@ -175,6 +176,9 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   Registration registration_;
   std::optional<FormatUpgrader> upgrader_;  // Absent after Stop.
+  // A controller has no disk, so it notices only a restore of etcd that it has run through.
+  CatalogWitness witness_{cluster_.metadata,
+                          {.watches_tombstones = true, .on_history_changed = [] {}}};
   LeaseId lease_id_ = 0;
   std::string leader_key_;
   Revision elected_revision_ = 0;

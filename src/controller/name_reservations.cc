@@ -41,20 +41,20 @@ Task<Result<std::set<uint64_t>>> ListAccountedIds(Catalog& catalog, const Stored
 Task<Status> AddReservations(StoreClient& client, const StoredVolumes& volumes,
                              Reservations& reservations) {
   const std::vector<std::pair<uint64_t, StoredVolume>> listed(volumes.begin(), volumes.end());
-  Status status;
-  const auto add_reservation = [&](size_t index) -> Task<> {
-    const uint64_t volume_id = listed[index].first;
-    const Result<VolumeLayout> layout =
-        co_await FetchLayout(client, listed[index].second.newest_replica, volume_id);
-    if (layout) {
-      reservations[keys::kReservedNamePrefix + layout->name].insert(volume_id);
-    } else if (layout.error().code != ErrorCode::kNotFound) {
-      status = std::unexpected(layout.error());
-    }
+  std::vector<Result<VolumeLayout>> layouts(listed.size());
+  const IndexedTask fetch_layout = [&](size_t index) {
+    const auto& [volume_id, volume] = listed[index];
+    return AssignResult(FetchLayout(client, volume.newest_replica, volume_id), layouts[index]);
   };
-  const IndexedTask start_task = add_reservation;
-  co_await RunConcurrently(client.GetLoop(), listed.size(), kMaxConcurrentNameReads, start_task);
-  co_return status;
+  co_await RunConcurrently(client.GetLoop(), listed.size(), kMaxConcurrentNameReads, fetch_layout);
+  for (const Result<VolumeLayout>& layout : layouts) {
+    if (layout) {
+      reservations[keys::kReservedNamePrefix + layout->name].insert(layout->volume_id);
+    } else if (layout.error().code != ErrorCode::kNotFound) {
+      co_return std::unexpected(layout.error());
+    }
+  }
+  co_return Status();
 }
 
 // Replaces `entries`, the keys as they were read, with `reservations`.

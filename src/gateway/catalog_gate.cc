@@ -8,7 +8,6 @@
 
 #include "io/concurrency.h"
 #include "io/durable_file.h"
-#include "metadata/catalog.h"
 #include "metadata/certificate_list.h"
 #include "metadata/keys.h"
 
@@ -37,8 +36,8 @@ void SaveCatalogEpoch(const std::filesystem::path& path, const CatalogEpoch& epo
   if (!saved) spdlog::error("the catalog epoch is not saved: {}", saved.error().message);
 }
 
-bool CatalogGate::LossReports::HasGatewayReport(const VolumeLayout& layout) const {
-  return has_trusted_gateway ||
+bool CatalogGate::Reporters::Covers(const VolumeLayout& layout) const {
+  return has_trusted_process ||
          std::ranges::any_of(confined_gateway_names, [&](const std::string& name) {
            return std::ranges::binary_search(layout.settings.granted_gateways, name);
          });
@@ -54,7 +53,8 @@ CatalogGate::CatalogGate(KeyValueStore& store, StoreClient& store_client, std::s
                 .gateway_name = std::move(gateway_name),
                 .on_history_changed = [this] { save_epoch_(witness_.GetHistory().epoch); }}) {}
 
-Task<Result<VolumeLayout>> CatalogGate::LookUpForNewAttach(std::string volume_name) {
+Task<Result<VolumeLayout>> CatalogGate::LookUpForNewAttach(std::string volume_name,
+                                                           LookupTarget target) {
   EventLoop& loop = batching_store_.GetLoop();
   Catalog catalog(batching_store_);
   const TimePoint deadline = loop.GetTime() + kConfirmationTimeout;
@@ -62,8 +62,8 @@ Task<Result<VolumeLayout>> CatalogGate::LookUpForNewAttach(std::string volume_na
     const Result<LossReports> reports = co_await WaitForCheck();
     if (!reports) co_return std::unexpected(reports.error());
     if (!reports->is_unconfirmed) {
-      Result<VolumeLayout> layout = co_await catalog.LookUpVolume(volume_name);
-      if (!layout || !reports->HasGatewayReport(*layout)) co_return layout;
+      Result<VolumeLayout> layout = co_await catalog.LookUpVolume(volume_name, target);
+      if (!layout || !reports->of_loss.Covers(*layout)) co_return layout;
       std::optional<VolumeLayout> proven = co_await FetchLayoutFromVoters(std::move(*layout));
       if (proven) co_return std::move(*proven);
     }
@@ -96,7 +96,7 @@ Task<> CatalogGate::WaitForConfirmedLayout(VolumeLayout layout, std::optional<Vo
     if (has_seen_report) co_await Sleep(batching_store_.GetLoop(), kConfirmationPollInterval);
     const Result<LossReports> checked = co_await WaitForCheck();
     const LossReports reports = checked.value_or(last_reports_);
-    if (reports.is_unconfirmed || reports.HasGatewayReport(layout)) continue;
+    if (reports.is_unconfirmed || reports.of_loss.Covers(layout)) continue;
     Result<VolumeLayout> recorded = MakeError(ErrorCode::kUnavailable, "etcd does not answer");
     if (checked) recorded = co_await catalog.LookUpVolume(layout.name);
     if (!recorded && has_seen_report) continue;
@@ -127,7 +127,10 @@ Task<std::optional<VolumeLayout>> CatalogGate::FetchLayoutFromVoters(VolumeLayou
     const auto confirms_layout = [&layout](const Result<GetLayoutReply>& reply) {
       return reply && reply->layout.generation <= layout.generation;
     };
-    if (!std::ranges::all_of(replies, confirms_layout)) co_return std::nullopt;
+    if (!std::ranges::all_of(replies, confirms_layout) ||
+        last_reports_.of_hidden_recovery.Covers(layout)) {
+      co_return std::nullopt;
+    }
     co_return layout;
   }
 }
@@ -152,22 +155,33 @@ Task<Result<CatalogGate::LossReports>> CatalogGate::ReadLossReports() {
   const Result<bool> is_confirmed = co_await witness_.CheckCatalog();
   if (!is_confirmed) co_return std::unexpected(is_confirmed.error());
   LossReports reports{.is_unconfirmed = !*is_confirmed};
-  if (reports.is_unconfirmed) co_return reports;
-  const std::string prefix = keys::kGatewayLossReportPrefix;
-  const Result<RangePage> page = co_await batching_store_.ReadPrefix(prefix);
+  Result<RangePage> page = co_await batching_store_.ReadPrefix(keys::kUnconfirmed);
   if (!page) co_return std::unexpected(page.error());
+  if (page->entries.empty()) co_return reports;
+  const Result<KeyValue> current = co_await batching_store_.Get(keys::kCurrentEpoch);
+  if (!current) co_return std::unexpected(current.error());
+  const auto has_hidden_recovery = [&current](const KeyValue& report) {
+    const uint64_t recovery_id = DecodeCatalogEpoch(report.value).hidden_recovery_id;
+    return recovery_id != 0 && recovery_id != DecodeCatalogEpoch(current->value).hidden_recovery_id;
+  };
+  if (reports.is_unconfirmed) std::erase_if(page->entries, std::not_fn(has_hidden_recovery));
   if (page->entries.empty()) co_return reports;
   const Result<RecordedCertificates> certificates = co_await ReadCertificates(batching_store_);
   if (!certificates) co_return std::unexpected(certificates.error());
+  const std::string prefix = keys::kGatewayLossReportPrefix;
   for (const KeyValue& report : page->entries) {
-    std::string name = report.key.substr(prefix.size());
+    const std::string name = report.key.starts_with(prefix) ? report.key.substr(prefix.size()) : "";
     std::vector<PeerIdentity> identities = certificates->list.ListUnrevoked(name);
     if (identities.empty()) identities = certificates->list.ListIssued(name);
-    if (std::ranges::any_of(identities, &PeerIdentity::is_confined)) {
-      reports.confined_gateway_names.push_back(std::move(name));
-    } else {
-      reports.has_trusted_gateway = true;
-    }
+    const auto add_reporter = [&](Reporters& reporters) {
+      if (!name.empty() && std::ranges::any_of(identities, &PeerIdentity::is_confined)) {
+        reporters.confined_gateway_names.push_back(name);
+      } else {
+        reporters.has_trusted_process = true;
+      }
+    };
+    add_reporter(reports.of_loss);
+    if (has_hidden_recovery(report)) add_reporter(reports.of_hidden_recovery);
   }
   co_return reports;
 }

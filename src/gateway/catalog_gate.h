@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/batching_store.h"
+#include "metadata/catalog.h"
 #include "metadata/catalog_witness.h"
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
@@ -21,8 +22,9 @@ void SaveCatalogEpoch(const std::filesystem::path& path, const CatalogEpoch& epo
 // Makes a gateway a witness of the catalog epoch, and keeps it from attaching replicas that a
 // forced recovery has discarded, when etcd has lost that recovery (metadata/catalog_epoch.h).
 //
-// A recovery leaves its layout on a voter of the layout that it replaces. So the answers of all
-// voters prove a layout current, even while the catalog is unconfirmed.
+// A recovery from a voter leaves its layout on that voter. So the answers of all voters prove a
+// layout current, even while the catalog is unconfirmed, unless a report shows that etcd has lost a
+// recovery from another replica (CatalogEpoch::hidden_recovery_id).
 class CatalogGate {
  public:
   // A controller confirms the catalog within this time if every store answers.
@@ -38,21 +40,27 @@ class CatalogGate {
   // Returns the layout for a new attach, from a catalog that was confirmed before the lookup. If
   // only other gateways have reported a loss, the answers of all voters suffice. Fails like
   // Catalog::LookUpVolume, and with kUnavailable after kConfirmationTimeout.
-  Task<Result<VolumeLayout>> LookUpForNewAttach(std::string volume_name);
+  Task<Result<VolumeLayout>> LookUpForNewAttach(std::string volume_name,
+                                                LookupTarget target = LookupTarget::kLiveBlocks);
   // Returns `layout` or a later one, for a guest that has used the volume, once the catalog is
   // confirmed or all voters have answered. While etcd fails, its last answer counts. Fails with
   // kUnavailable after kConfirmationTimeout.
   Task<Result<VolumeLayout>> LookUpForResumedAttach(VolumeLayout layout);
 
  private:
-  struct LossReports {
-    // Whether another gateway's report applies to the volume of `layout`.
-    bool HasGatewayReport(const VolumeLayout& layout) const;
+  struct Reporters {
+    // Whether one of the reports applies to the volume of `layout`.
+    bool Covers(const VolumeLayout& layout) const;
 
-    bool is_unconfirmed = false;  // By the report of a store or of this gateway.
-    bool has_trusted_gateway = false;
+    bool has_trusted_process = false;
     // The report of a confined gateway applies only to the volumes that are granted to it.
     std::vector<std::string> confined_gateway_names;
+  };
+
+  struct LossReports {
+    bool is_unconfirmed = false;  // By the report of a store or of this gateway.
+    Reporters of_loss;
+    Reporters of_hidden_recovery;
   };
 
   // Returns the result of a check that began after this call.

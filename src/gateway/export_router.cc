@@ -36,10 +36,15 @@ Task<> NotifyWhenFinished(Task<> task, Condition& finished) {
   finished.NotifyAll();
 }
 
-Task<Result<VolumeLayout>> LookUpWithRetries(EventLoop& loop, Catalog& catalog, std::string name) {
+LookupTarget SelectTarget(bool is_snapshot) {
+  return is_snapshot ? LookupTarget::kSnapshot : LookupTarget::kLiveBlocks;
+}
+
+Task<Result<VolumeLayout>> LookUpWithRetries(EventLoop& loop, Catalog& catalog, ExportName name) {
   const TimePoint deadline = loop.GetTime() + ExportRouter::kLookupRetryTimeout;
   for (Backoff backoff(10ms, 1s);; co_await Sleep(loop, backoff.TakeDelay())) {
-    Result<VolumeLayout> layout = co_await catalog.LookUpVolume(name);
+    Result<VolumeLayout> layout =
+        co_await catalog.LookUpVolume(name.volume_name, SelectTarget(!name.snapshot_name.empty()));
     if (layout || layout.error().code != ErrorCode::kTimeout || loop.GetTime() >= deadline) {
       co_return layout;
     }
@@ -61,6 +66,10 @@ Result<SnapshotRecord> FindExportedSnapshot(const VolumeLayout& layout, const Ex
       "snapshot {0} of volume {1} with id {2:016x} no longer exists, and the name "
       "belongs to another snapshot; `walbd volume uri {1} --snapshot {0}` exports that",
       name.snapshot_name, layout.name, name.snapshot_id);
+}
+
+std::unexpected<Error> MakeRenamedError(const std::string& name) {
+  return MakeError(ErrorCode::kNotFound, "volume {} has been renamed; connect again", name);
 }
 
 bool IsCatalogUnreachable(const Error& error) {
@@ -184,7 +193,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
     if (!snapshot) co_return std::unexpected(snapshot.error());
     OpenRequest request{.layout = std::move(*layout),
                         .session = {.snapshot_id = snapshot->id},
-                        .access = {.is_read_only = true}};
+                        .access = {.is_read_only = true},
+                        .has_snapshot_id = name->snapshot_id != 0};
     co_return co_await OpenSession(std::move(request));
   }
   if (!name->attachment_name.empty()) {
@@ -225,6 +235,9 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));
   }
+  if (layout->name != name.volume_name && name.volume_id == 0 && name.snapshot_id == 0) {
+    co_return MakeRenamedError(name.volume_name);  // A session has learned that, without etcd.
+  }
   if (IsGranted(*layout)) co_return layout;
   co_return MakeError(
       ErrorCode::kPermissionDenied,
@@ -233,17 +246,17 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
 }
 
 Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bool is_resumed,
-                                                         bool is_snapshot) {
-  const auto has_passed = [&](const auto& entry) {
+                                                         LookupTarget target) {
+  const auto has_passed = [&layout](const auto& entry) {
     const SessionKey& session = entry.first.second;
     return session.volume_id == layout.volume_id && entry.second.has_passed_gate &&
-           (is_snapshot || session.clients.snapshot_id == 0);
+           session.clients.snapshot_id == 0;
   };
   if (gate_ == nullptr || std::ranges::any_of(FindRoutes(routes_, layout.name), has_passed)) {
     co_return layout;
   }
   if (is_resumed) co_return co_await gate_->LookUpForResumedAttach(std::move(layout));
-  Result<VolumeLayout> confirmed = co_await gate_->LookUpForNewAttach(layout.name);
+  Result<VolumeLayout> confirmed = co_await gate_->LookUpForNewAttach(layout.name, target);
   if (!confirmed) co_return std::unexpected(ExplainCatalogError(std::move(confirmed.error())));
   if (Status same = CheckVolumeId(*confirmed, layout.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));
@@ -252,11 +265,17 @@ Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout, bo
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
-  Result<VolumeLayout> layout = co_await PassCatalogGate(
-      std::move(request.layout), request.is_resumed, request.session.snapshot_id != 0);
-  if (!layout) co_return std::unexpected(std::move(layout.error()));
-  request.layout = std::move(*layout);
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
+  const bool is_snapshot = request.session.snapshot_id != 0;
+  if (!request.has_snapshot_id || !routes_.contains(key)) {
+    Result<VolumeLayout> layout = co_await PassCatalogGate(
+        std::move(request.layout), request.is_resumed, SelectTarget(is_snapshot));
+    if (!layout) co_return std::unexpected(std::move(layout.error()));
+    request.layout = std::move(*layout);
+  }
+  // The record or the cached layout that the name led to may be from before a rename.
+  const bool is_found_by_name = !request.is_resumed && !request.has_snapshot_id;
+  if (is_found_by_name && request.layout.name != key.first) co_return MakeRenamedError(key.first);
   std::optional<AttachLimiter::Permit> permit;
   if (!routes_.contains(key)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();
   Route& route = AddRoute(key, request.layout);
@@ -278,7 +297,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
           });
     }
   };
-  PostToRoute(route, std::move(request), std::move(add_handle));
+  PostToRoute(key, std::move(request), std::move(add_handle));
 
   // Created before the wait, so that cancelling this task removes the handle from the export.
   auto handle = std::make_unique<Handle>(*this, worker, key.second, handle_id);
@@ -288,6 +307,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
     entry->second.has_attached = result.is_serving;
   }
   if (!info) co_return std::unexpected(std::move(info.error()));
+  if (is_found_by_name && info->layout.name != key.first) co_return MakeRenamedError(key.first);
   handle->SetInfo(*info);
   co_return std::move(handle);
 }
@@ -312,10 +332,11 @@ Task<Status> ExportRouter::EndAttachment(std::string volume_name, SessionKey ses
   co_await permit.WaitUntilAdmitted();
   OpenRequest request{
       .layout = std::move(*layout), .session = session.clients, .guest = std::move(guest)};
-  Route& route = AddRoute({request.layout.name, session}, request.layout);
+  const RouteKey key{request.layout.name, session};
+  Route& route = AddRoute(key, request.layout);
   route.has_attached = false;
   Future<Status> ended;
-  PostToRoute(route, std::move(request),
+  PostToRoute(key, std::move(request),
               [done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
                   Export& volume_export) mutable { volume_export.EndAttachment(std::move(done)); });
   co_return co_await ended;
@@ -396,8 +417,8 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpName(ExportName name,
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
-  lookup.Spawn(NotifyWhenFinished(
-      StoreResult(LookUpWithRetries(loop_, catalog_, name.volume_name), result), finished));
+  lookup.Spawn(
+      NotifyWhenFinished(StoreResult(LookUpWithRetries(loop_, catalog_, name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
   while (!result && !known_layout && FindCachedLayout(name) == nullptr) co_await finished.Wait();
 
@@ -433,7 +454,8 @@ Task<VolumeLayout> ExportRouter::FindNewestSessionLayout(VolumeLayout layout) {
 const VolumeLayout* ExportRouter::FindCachedLayout(const ExportName& name) const {
   const Route* newest_route = nullptr;
   for (const auto& [key, route] : FindRoutes(routes_, name.volume_name)) {
-    if (key.second.clients.snapshot_id != 0 && name.snapshot_name.empty()) continue;
+    if (key.second.clients.snapshot_id != 0 && key.second.clients.snapshot_id != name.snapshot_id)
+      continue;
     if (newest_route == nullptr || route.last_request_id > newest_route->last_request_id) {
       newest_route = &route;
     }
@@ -492,10 +514,10 @@ ExportRouter::Route& ExportRouter::AddRoute(const RouteKey& key, const VolumeLay
   return route;
 }
 
-void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
+void ExportRouter::PostToRoute(const RouteKey& key, OpenRequest request,
                                Callback<Export&> function) {
+  const Route& route = routes_.at(key);
   ExportWorker& worker = *workers_[route.worker_index];
-  const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
   ExportTable::OpenRequest table_request{.layout = std::move(request.layout),
                                          .clients = request.session,
                                          .rate_limits = rate_limits_,
@@ -522,7 +544,8 @@ Task<> ExportRouter::RefreshLayout(ExportWorker& worker, RouteKey key) {
   const SessionKey& session = key.second;
   if (!refreshing_keys_.insert(session).second) co_return;
   const Result<VolumeRecord> record = co_await tracker_.FindVolume(session.volume_id, key.first);
-  if (Result<VolumeLayout> layout = GetAttachableLayout(record)) {
+  if (Result<VolumeLayout> layout =
+          GetAttachableLayout(record, SelectTarget(session.clients.snapshot_id != 0))) {
     PostToExport(worker, session, [layout = std::move(*layout)](Export& volume_export) {
       volume_export.UpdateLayout(layout);
     });

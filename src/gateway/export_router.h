@@ -44,6 +44,7 @@ class ExportRouter final : public ExportProvider {
     ClientAccess access;  // An observer's open fails unless `session` is serving its holder.
     std::shared_ptr<GuestRecord> guest;  // Of a VM's own client.
     bool is_resumed = false;             // The guest has a version of the volume.
+    bool has_snapshot_id = false;        // The client has named the id of its snapshot.
   };
 
   // `store` and `workers` outlive the router. If `confined_name` is not empty, the router offers
@@ -62,9 +63,9 @@ class ExportRouter final : public ExportProvider {
                                           std::optional<VolumeLayout> known_layout = std::nullopt);
   // Returns the layout that the CatalogGate admits, or `layout` if a route of its volume has passed
   // the gate. See OpenRequest for `is_resumed`. A snapshot's reader does not prevent a rename, so
-  // its route counts only if `is_snapshot`.
+  // its route does not count.
   Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout, bool is_resumed = false,
-                                             bool is_snapshot = false);
+                                             LookupTarget target = LookupTarget::kLiveBlocks);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none
@@ -112,7 +113,7 @@ class ExportRouter final : public ExportProvider {
   // Without the catalog, returns the layout of a session of that name, or else `known_layout`.
   Task<Result<VolumeLayout>> LookUpName(ExportName name, std::optional<VolumeLayout> known_layout);
   // Returns the last layout that a session of that name was given, or null. The volume of a
-  // snapshot's reader may have been renamed, so that session counts only for a snapshot's `name`.
+  // snapshot's reader may have been renamed, so that session counts only for its snapshot's id.
   const VolumeLayout* FindCachedLayout(const ExportName& name) const;
   // Returns `layout`, or a newer one that a session of the volume has learned from the replicas.
   Task<VolumeLayout> FindNewestSessionLayout(VolumeLayout layout);
@@ -125,7 +126,7 @@ class ExportRouter final : public ExportProvider {
   size_t SelectWorker(uint64_t volume_id);
   Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);
   // Runs `function` on the worker's thread, with an export that is created if there is none.
-  void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);
+  void PostToRoute(const RouteKey& key, OpenRequest request, Callback<Export&> function);
   void OnExportRemoved(const RouteKey& key, uint64_t request_id);
   // Returns a lookup for `worker`'s thread.
   LayoutLookup MakeAncestorLookup(ExportWorker& worker);

@@ -201,14 +201,14 @@ Task<Status> Catalog::RequireFormatVersion(uint32_t version, std::string feature
                       absl::StrJoin(blockers, "; "));
 }
 
-Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record) {
+Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record, LookupTarget target) {
   if (!record) return std::unexpected(record.error());
   const std::string& name = record->layout.name;
   if (record->layout.settings.is_importing) {
     return MakeError(ErrorCode::kConflict,
                      "volume {} is being imported, or its import was interrupted", name);
   }
-  if (record->layout.settings.rollback)
+  if (record->layout.settings.rollback && target == LookupTarget::kLiveBlocks)
     return MakeError(ErrorCode::kConflict, "volume {} is being rolled back", name);
   if (record->state == VolumeState::kActive) return std::move(record->layout);
   const ErrorCode code =
@@ -216,8 +216,8 @@ Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record) {
   return MakeError(code, "volume {} is in state \"{}\"", name, GetVolumeStateName(record->state));
 }
 
-Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
-  co_return GetAttachableLayout(co_await GetVolume(std::move(name)));
+Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name, LookupTarget target) {
+  co_return GetAttachableLayout(co_await GetVolume(std::move(name)), target);
 }
 
 Task<Result<VolumeLayout>> Catalog::GetLayout(std::string name) {

@@ -40,8 +40,12 @@ struct PendingDeletion {
 // Returns nothing if `value`, of a key under keys::kPendingDeletionPrefix, is malformed.
 std::optional<PendingDeletion> DecodePendingDeletion(const std::string& value);
 
+// A rollback or an incremental import changes only the live blocks.
+enum class LookupTarget : uint8_t { kLiveBlocks, kSnapshot };
+
 // Returns the layout of `record`, or fails like Catalog::LookUpVolume.
-Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record);
+Result<VolumeLayout> GetAttachableLayout(Result<VolumeRecord> record,
+                                         LookupTarget target = LookupTarget::kLiveBlocks);
 
 // Typed access to the records. It has no state of its own, and does not wait for etcd:
 // kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
@@ -64,7 +68,8 @@ class Catalog {
   // Returns the layout to attach with. Fails with kInvalidArgument for a bad name, with kNotFound
   // for a volume that is absent or being created, and with kConflict during an import, a deletion
   // or a forced recovery.
-  Task<Result<VolumeLayout>> LookUpVolume(std::string name);
+  Task<Result<VolumeLayout>> LookUpVolume(std::string name,
+                                          LookupTarget target = LookupTarget::kLiveBlocks);
   // Returns the record in any state. Fails with kInvalidArgument for a bad name, and with kNotFound
   // if no volume has the name. If etcd may have lost the record, the error is kUnavailable instead.
   Task<Result<VolumeRecord>> GetVolume(std::string name);

@@ -12,8 +12,11 @@
 namespace walbd {
 
 std::string EncodeCatalogEpoch(const CatalogEpoch& epoch) {
-  return fmt::format("{:016x} {:x} {:x} {:x} {:016x}", epoch.id, epoch.number,
-                     epoch.confirmation_number, epoch.node_count, epoch.node_name_digest);
+  std::string text =
+      fmt::format("{:016x} {:x} {:x} {:x} {:016x}", epoch.id, epoch.number,
+                  epoch.confirmation_number, epoch.node_count, epoch.node_name_digest);
+  if (epoch.hidden_recovery_id != 0) text += fmt::format(" {:016x}", epoch.hidden_recovery_id);
+  return text;
 }
 
 CatalogEpoch DecodeCatalogEpoch(std::string_view text) {
@@ -23,6 +26,10 @@ CatalogEpoch DecodeCatalogEpoch(std::string_view text) {
   const std::vector<std::string> words = absl::StrSplit(std::string(text), ' ');
   for (size_t index = 0; index < fields.size(); ++index) {
     if (index >= words.size() || !absl::SimpleHexAtoi(words[index], fields[index])) return {};
+  }
+  if (words.size() > fields.size() &&
+      !absl::SimpleHexAtoi(words[fields.size()], &epoch.hidden_recovery_id)) {
+    return {};
   }
   return epoch;
 }
@@ -51,7 +58,8 @@ void AddNextEpoch(EventLoop& loop, CatalogEpoch epoch, Revision epoch_revision,
 }
 
 Task<Status> AdvanceCatalogEpoch(KeyValueStore& store,
-                                 std::optional<std::vector<std::string>> node_names) {
+                                 std::optional<std::vector<std::string>> node_names,
+                                 bool is_hidden_recovery) {
   Catalog catalog(store);
   const Result<bool> has_epochs = co_await catalog.HasFormatVersion(kFeatureFormatVersion);
   if (!has_epochs) co_return std::unexpected(has_epochs.error());
@@ -59,8 +67,9 @@ Task<Status> AdvanceCatalogEpoch(KeyValueStore& store,
     const Result<KeyValue> entry = co_await store.Get(keys::kCurrentEpoch);
     if (!entry) co_return std::unexpected(entry.error());
     const CatalogEpoch current = DecodeCatalogEpoch(entry->value);
-    const CatalogEpoch next = node_names ? ReplaceEpochNodes(current, *node_names) : current;
+    CatalogEpoch next = node_names ? ReplaceEpochNodes(current, *node_names) : current;
     if (node_names && next == current) break;
+    if (is_hidden_recovery) next.hidden_recovery_id = store.GetLoop().GenerateRandom() | 1;
     Transaction transaction;
     AddNextEpoch(store.GetLoop(), next, entry->revision, transaction);
     const Result<Revision> revision = co_await store.Commit(std::move(transaction));

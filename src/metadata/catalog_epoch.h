@@ -7,7 +7,8 @@
 // saves its latest tombstone (metadata/catalog_witness.h). A process that no longer finds one of
 // them in etcd writes a report. While a report exists, the catalog is *unconfirmed*: it permits no
 // new attach, creation, deletion, collection or forced recovery.
-// controller/catalog_confirmation.h removes the reports.
+// controller/catalog_confirmation.h removes the reports. A controller is a witness for as long as
+// it runs, and so is a store of its latest creations.
 //
 // Invariant: a process saves only what etcd has committed, so no crash or power cut causes a
 // report.
@@ -37,9 +38,11 @@ void AddNextEpoch(EventLoop& loop, CatalogEpoch epoch, Revision epoch_revision,
                   Transaction& transaction);
 
 // Opens the next epoch, with `node_names` or else the nodes of the current epoch. It does nothing
-// below kFeatureFormatVersion, or if the current epoch has `node_names` already.
+// below kFeatureFormatVersion, or if the current epoch has `node_names` already. With
+// `is_hidden_recovery`, the epoch gets a new CatalogEpoch::hidden_recovery_id.
 Task<Status> AdvanceCatalogEpoch(KeyValueStore& store,
-                                 std::optional<std::vector<std::string>> node_names = std::nullopt);
+                                 std::optional<std::vector<std::string>> node_names = std::nullopt,
+                                 bool is_hidden_recovery = false);
 
 struct CatalogState {
   bool IsConfirmed() const { return reports.empty(); }

@@ -1,11 +1,13 @@
 #include "metadata/catalog_witness.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "metadata/keys.h"
+#include "metadata/records.h"
 
 namespace walbd {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr Duration kWitnessRetryInterval = 500ms;
 // A store that was cut off from etcd during more deletions forgets the oldest.
 constexpr size_t kMaxWitnessedTombstones = 60;
+// Concurrent creations may arrive in another order than that of their records.
+constexpr size_t kMaxWitnessedCreations = 8;
 
 // The indexes of the keys that a check reads. Two keys for each tombstone follow.
 enum CheckedKey : uint8_t { kCurrentEpochKey, kOwnEpochKey, kUnconfirmedKey, kFirstTombstoneKey };
@@ -54,6 +58,42 @@ void CatalogWitness::AddTombstone(uint64_t volume_id) {
   ScheduleCheck();
 }
 
+void CatalogWitness::AddCreation(uint64_t replica_id, uint64_t volume_id, std::string volume_name) {
+  if (creations_.size() == kMaxWitnessedCreations) creations_.erase(creations_.begin());
+  creations_.push_back({replica_id, volume_id, std::move(volume_name), options_.history.epoch.id});
+}
+
+void CatalogWitness::RemoveCreation(uint64_t replica_id) {
+  std::erase_if(creations_, [&](const Creation& entry) { return entry.replica_id == replica_id; });
+}
+
+Task<Status> CatalogWitness::CheckCreations() {
+  const std::vector<Creation> creations = creations_;
+  if (creations.empty()) co_return Status();
+  std::vector<std::string> checked_keys{keys::kCurrentEpoch};
+  for (const Creation& creation : creations) {
+    checked_keys.push_back(keys::GetVolumeKey(creation.volume_name));
+    checked_keys.push_back(keys::kReservedNamePrefix + creation.volume_name);
+    checked_keys.push_back(keys::GetTombstoneKey(creation.volume_id));
+  }
+  const Result<std::vector<KeyValue>> entries = co_await store_.ReadKeys(std::move(checked_keys));
+  if (!entries) co_return std::unexpected(entries.error());
+  const uint64_t epoch_id = DecodeCatalogEpoch(entries->front().value).id;
+  auto entry = entries->begin();
+  for (const Creation& creation : creations) {
+    const Result<VolumeRecord> record = DecodeRecord<VolumeRecord>(*++entry);
+    const bool is_reserved = (++entry)->revision != 0;
+    const bool is_deleted = (++entry)->revision != 0;
+    // Below kFeatureFormatVersion there is no epoch, and nothing would remove the report.
+    if (epoch_id == 0 || creation.epoch_id != epoch_id || is_reserved || is_deleted ||
+        (record && record->layout.volume_id == creation.volume_id)) {
+      continue;
+    }
+    co_return co_await WriteReports(ListReports(std::nullopt), entries->front().revision);
+  }
+  co_return Status();
+}
+
 Task<> CatalogWitness::WaitUntilChecked() {
   while (!has_checked_) co_await changed_.Wait();
 }
@@ -70,7 +110,10 @@ Task<> CatalogWitness::Run() {
     if (!page) continue;
     is_watching_ = needs_check_ = true;
     TaskGroup watch;
-    watch.Spawn(WatchEpoch(page->revision));
+    watch.Spawn(WatchKeys(keys::kCurrentEpoch, page->revision));
+    if (options_.watches_tombstones) watch.Spawn(WatchKeys(keys::kTombstonePrefix, page->revision));
+    const Status checked = co_await CheckCreations();
+    if (!checked) continue;
     while (is_watching_) {
       if (!std::exchange(needs_check_, false)) {
         co_await changed_.Wait();
@@ -82,9 +125,20 @@ Task<> CatalogWitness::Run() {
   }
 }
 
-Task<> CatalogWitness::WatchEpoch(Revision revision) {
-  WatchHandler on_event = [this](const WatchEvent&) { ScheduleCheck(); };
-  co_await store_.Watch(keys::kCurrentEpoch, revision, std::move(on_event));
+void CatalogWitness::OnWatchEvent(const WatchEvent& event) {
+  if (!event.key.starts_with(keys::kTombstonePrefix)) return ScheduleCheck();
+  uint64_t volume_id = 0;
+  if (options_.history.epoch.id == 0 ||
+      !absl::SimpleHexAtoi(event.key.substr(event.key.rfind('/') + 1), &volume_id)) {
+    return;
+  }
+  std::erase(options_.history.volume_ids, volume_id);
+  if (event.value) options_.history.volume_ids = {volume_id};
+}
+
+Task<> CatalogWitness::WatchKeys(std::string prefix, Revision revision) {
+  WatchHandler on_event = [this](const WatchEvent& event) { OnWatchEvent(event); };
+  co_await store_.Watch(std::move(prefix), revision, std::move(on_event));
   is_watching_ = false;
   changed_.NotifyAll();
 }
@@ -99,7 +153,11 @@ Task<Result<bool>> CatalogWitness::CheckCatalog() {
   const bool is_epoch_lost = checked.epoch.id != 0 && entries[kOwnEpochKey].revision == 0 &&
                              checked.epoch.number >= current.confirmation_number;
   const std::vector<Revision> revisions = ListTombstoneRevisions(entries);
-  const bool is_outdated = is_epoch_lost || std::ranges::count(revisions, 0) > 0;
+  // A confirmation restores only the tombstones that stores have.
+  const bool is_tombstone_lost =
+      std::ranges::count(revisions, 0) > 0 &&
+      (!options_.watches_tombstones || checked.epoch.number >= current.confirmation_number);
+  const bool is_outdated = is_epoch_lost || is_tombstone_lost;
 
   Status reported;
   if (is_outdated) {
@@ -113,7 +171,9 @@ Task<Result<bool>> CatalogWitness::CheckCatalog() {
     const Revision latest_revision = revisions.empty() ? 0 : std::ranges::max(revisions);
     bool has_latest = false;
     for (size_t index = 0; index < revisions.size(); ++index) {
-      if (revisions[index] == latest_revision && !std::exchange(has_latest, true)) continue;
+      if (latest_revision != 0 && revisions[index] == latest_revision &&
+          !std::exchange(has_latest, true))
+        continue;
       std::erase(history.volume_ids, checked.volume_ids[index]);
     }
     if (std::exchange(options_.history, history) != history) options_.on_history_changed();

@@ -10,6 +10,11 @@ namespace {
 constexpr Duration kRecordRetryInterval = 1s;
 constexpr Duration kSubscriberCheckInterval = 10s;
 
+Task<> AwaitWatchEnd(Task<Error> watch, std::function<void()> on_ended) {
+  co_await std::move(watch);
+  on_ended();
+}
+
 }  // namespace
 
 Task<Result<VolumeRecord>> VolumeTracker::FindVolume(uint64_t volume_id, std::string last_name) {
@@ -93,16 +98,12 @@ Task<> VolumeTracker::WatchRecord(uint64_t volume_id, std::string name) {
     has_ended = true;
     ended.NotifyAll();
   };
-  const auto run_watch = [&]() -> Task<> {
-    WatchHandler on_event = [&](const WatchEvent& event) {
-      if (event.key != key) return;
-      if (!event.value || !PublishMembers(volume_id, {key, *event.value})) end_watch();
-    };
-    co_await store_.Watch(key, page->revision, std::move(on_event));
-    end_watch();
+  WatchHandler on_event = [&](const WatchEvent& event) {
+    if (event.key != key) return;
+    if (!event.value || !PublishMembers(volume_id, {key, *event.value})) end_watch();
   };
   TaskGroup watch;
-  watch.Spawn(run_watch());
+  watch.Spawn(AwaitWatchEnd(store_.Watch(key, page->revision, std::move(on_event)), end_watch));
   while (!has_ended) co_await ended.Wait();
 }
 

@@ -19,11 +19,14 @@ struct CatalogEpoch {
   // Of the nodes that were registered.
   uint64_t node_count = 0;
   uint64_t node_name_digest = 0;
+  // Random. It changes with each forced recovery whose layout may have reached no former voter.
+  uint64_t hidden_recovery_id = 0;
 
   bool operator==(const CatalogEpoch&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.id, self.number, self.confirmation_number, self.node_count, self.node_name_digest);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.hidden_recovery_id); }
 };
 
 // A store's copy of the tombstone of a deleted volume.

@@ -298,6 +298,9 @@ void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& clien
   }
   if (!log) return client.SendError(log.error());
   replicas_[request.replica_id] = std::make_unique<Replica>(context_, **log, std::move(metadata));
+  if (witness_ != nullptr && !request.needs_resync) {
+    witness_->AddCreation(request.replica_id, request.layout);
+  }
   ReplyWhenDurable(**log, client);
 }
 
@@ -309,6 +312,7 @@ void ReplicaSet::Handle(PrepareDeletionRequest& request, const ReplyAddress& cli
 }
 
 void ReplicaSet::Handle(DeleteReplicaRequest& request, const ReplyAddress& client) {
+  if (witness_ != nullptr) witness_->RemoveCreation(request.replica_id);
   Replica* replica = FindReplica(request.replica_id);
   if (replica == nullptr) return client.Send(DoneReply());
   if (Status allowed = replica->PrepareDeletion(request); !allowed) {

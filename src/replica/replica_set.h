@@ -37,6 +37,7 @@ class ReplicaSet {
 
   // Starts the replicas that the shard holds.
   Status Load();
+  WitnessService* GetWitness() const { return witness_; }  // Null except on shard 0.
   void OnRequest(Message& message, const ReplyAddress& client);
 
   // `on_rollback` runs when a writer has reported that the store is an old copy.

@@ -9,6 +9,7 @@
 #include "protocol/volume_affinity.h"
 #include "replica/access_control.h"
 #include "replica/shard_replies.h"
+#include "replica/witness_service.h"
 
 namespace walbd {
 namespace {
@@ -19,6 +20,14 @@ void ExecuteOnShard(ShardServer& server, ForwardedRequest& request) {
   client.link->format_version = request.format_version;
   client.link->on_forwarded_reply = std::move(request.on_reply);
   server.GetReplicas().OnRequest(request.message, client);
+}
+
+// `change` creates or deletes the replica `replica_id` on a shard that has no witness.
+void TellWitness(WitnessService* witness, uint64_t replica_id, const Message& change) {
+  if (witness == nullptr) return;
+  const auto* creation = std::get_if<CreateReplicaRequest>(&change);
+  if (creation == nullptr) return witness->RemoveCreation(replica_id);
+  if (!creation->needs_resync) witness->AddCreation(replica_id, creation->layout);
 }
 
 void AddMovingReplica(const ReleasedReplica& replica, const GetStatusRequest& request,
@@ -91,6 +100,11 @@ void ShardRouter::RouteToReplica(uint64_t replica_id, ForwardedRequest request) 
       is_known &&
       (creation != nullptr || std::holds_alternative<DeleteReplicaRequest>(request.message));
   if (is_change) ++location->second.pending_change_count;
+  if (is_change && location->second.shard_index != 0) {
+    GetShard(0).Post([replica_id, message = request.message](ShardServer& server) {
+      TellWitness(server.GetReplicas().GetWitness(), replica_id, message);
+    });
+  }
   GetShard(is_known ? location->second.shard_index : 0)
       .Post([self = GetHandle(), replica_id, is_change,
              request = std::move(request)](ShardServer& server) mutable {

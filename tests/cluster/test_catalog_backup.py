@@ -221,9 +221,9 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
     back_up_etcd(cluster, directory / "backup")
     cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
     write_block(volume, b"b")
-    cluster.stop("gateway0", *witnesses)
+    cluster.stop("controller0", "gateway0", *witnesses)
     restore_etcd(cluster, directory / "backup")
-    cluster.start("gateway1", *discarded_nodes)
+    cluster.start("controller0", "gateway1", *discarded_nodes)
     with connect(volume.get_uri("gateway1")) as handle:
         first_character = handle.pread(BLOCK_SIZE, 0)[:1]
         handle.pwrite(b"c" * BLOCK_SIZE, 0)
@@ -239,8 +239,6 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
         raise OutdatedReadError(first_character)
 
 
-@pytest.mark.xfail(raises=OutdatedReadError, strict=True,
-                   reason="journal/bugs/deleted_volume_returns.md")
 @pytest.mark.cluster_options(nodes=5)
 def test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore(cluster, directory):
     def connect_to_volume():
@@ -258,6 +256,7 @@ def test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore(cluster
     cluster.stop(*(f"node{index}" for index in range(5) if f"node{index}" not in absent_nodes))
     restore_etcd(cluster, directory / "backup")
     cluster.start(*absent_nodes)
+    cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], "controller0 reports it")
     with pytest.raises(nbd.Error), connect_to_volume() as handle:
         raise OutdatedReadError(handle.pread(1, 0))
 
@@ -284,9 +283,9 @@ def test_report_of_a_confined_gateway_holds_attaches(new_cluster, directory, is_
     old_epoch = epoch_path.read_text()
     cluster.run("volume", "force-recover", "disk", "--client-stopped", "--yes")
     cluster.wait_until(lambda: epoch_path.read_text() != old_epoch, "gateway0 sees the recovery")
-    cluster.stop(*witnesses)
+    cluster.stop("controller0", *witnesses)
     restore_etcd(cluster, directory / "backup")
-    cluster.start("gateway1", *discarded_nodes)
+    cluster.start("controller0", "gateway1", *discarded_nodes)
     cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], "gateway0 reports the loss")
     with pytest.raises(nbd.Error), connect(uri):
         raise OutdatedReadError("gateway1 has attached the discarded replicas")

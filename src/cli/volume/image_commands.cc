@@ -226,9 +226,10 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
       RequireConfirmedCatalog(client.GetAccess().metadata, "export volume " + arguments.name));
   if (!is_confirmed) return is_confirmed;
   Catalog catalog(client.GetAccess().metadata);
-  Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
-  if (!layout) return std::unexpected(layout.error());
   const bool is_snapshot = !arguments.snapshot_name.empty();
+  Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(
+      arguments.name, is_snapshot ? LookupTarget::kSnapshot : LookupTarget::kLiveBlocks));
+  if (!layout) return std::unexpected(layout.error());
   if (const auto& handover = layout->settings.handover; handover && !is_snapshot) {
     // Owning the volume could keep the source's restarted gateway out.
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",

@@ -19,7 +19,7 @@ constexpr Duration kDetectionTime = 15s;
 // Five nodes. `members_` are the nodes of the volume's first layout, and `spares_` the other two.
 class CatalogEpochTest : public ScenarioTest {
  protected:
-  CatalogEpochTest() {
+  explicit CatalogEpochTest(size_t node_count = 5) : node_count_(node_count) {
     for (const Member& member : scenario_.GetLayout(volume_).members) {
       members_.push_back(&scenario_.GetMemberNode(member));
     }
@@ -104,7 +104,8 @@ class CatalogEpochTest : public ScenarioTest {
     return client;
   }
 
-  Scenario scenario_{GetParam(), {.node_count = 5}};
+  const size_t node_count_;
+  Scenario scenario_{GetParam(), {.node_count = node_count_}};
   CheckedVolume& volume_ = scenario_.GetVolume();
   std::vector<NodeHost*> members_;
   std::vector<NodeHost*> spares_;
@@ -205,6 +206,60 @@ TEST_P(CatalogEpochTest, ReplicaThatNoPlanListedIsKeptAndCanBeChosen) {
   Recover(fmt::format("{:016x}", replica_id));
   EXPECT_EQ(scenario_.GetLayout(volume_).members.front().replica_id, replica_id);
   EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), first_write_id_);
+}
+
+// A recovery needs three nodes beside those of the discarded voters.
+class SixNodeCatalogEpochTest : public CatalogEpochTest {
+ protected:
+  SixNodeCatalogEpochTest() : CatalogEpochTest(6) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SixNodeCatalogEpochTest, ScenarioTest::GetSeeds());
+
+TEST_P(SixNodeCatalogEpochTest, VotersProveNothingAfterALostRecoveryFromAFormerMember) {
+  NodeHost* former_member = members_[2];
+  Kill({former_member});
+  const NodeNames node_names{former_member->GetName()};
+  ASSERT_TRUE(Run(StartDrain, node_names, /*is_forced=*/true));
+  CheckHealthBecomesOk(scenario_);
+  ASSERT_TRUE(Run(CancelDrain, node_names));
+  std::vector<NodeHost*> voters;
+  for (const Member& member : scenario_.GetLayout(volume_).members) {
+    voters.push_back(&scenario_.GetMemberNode(member));
+  }
+  std::vector<NodeHost*> others;
+  for (NodeHost& node : scenario_.GetNodes()) {
+    if (std::ranges::count(voters, &node) == 0) others.push_back(&node);
+  }
+  snapshot_ = scenario_.GetMetadataServer().TakeSnapshot();
+  scenario_.GetGateway(kSecondGateway).Kill();
+  Kill(voters);
+  Start({former_member});
+  Recover();
+  const uint64_t write_id = scenario_.WriteAndDetach();
+  scenario_.GetControllers().front().Kill();
+  Kill(others);
+  RestoreSnapshot();
+  scenario_.GetGateway(kSecondGateway).Start();
+  Start(voters);
+  Client& client = TryNbdAttach();
+  EXPECT_FALSE(client.session.IsAttached());
+  client.session.Close();
+
+  scenario_.GetControllers().front().Start();
+  Start(others);
+  EXPECT_EQ(scenario_.ReadBlock(TryNbdAttach(), 0), write_id);
+  EXPECT_TRUE(Run(DiscardKeptReplicas, Run(ListKeptReplicas, volume_.name).value()));
+}
+
+TEST_P(CatalogEpochTest, ControllerAloneNoticesARestore) {
+  for (GatewayHost& gateway : scenario_.GetGateways()) gateway.Kill();
+  Kill(members_);
+  Kill(spares_);
+  ASSERT_TRUE(
+      scenario_.GetSimulation().RunTask(AdvanceCatalogEpoch(scenario_.GetAdmin().GetMetadata())));
+  scenario_.RunFor(1s);
+  RestoreSnapshot();
+  EXPECT_FALSE(IsConfirmed());
 }
 
 TEST_P(CatalogEpochTest, RestoreRepeatsADeletionThatTwoMembersMissed) {

@@ -110,6 +110,27 @@ TEST_P(CloneTest, P9CloneFindsAParentWhoseReplicasHaveAllMoved) {
   EXPECT_GT(scenario.GetEventCount("writer.ancestor_looked_up"), 0);
 }
 
+// Release 0.4 could rename a parent in a restore or a rebuild of the catalog.
+TEST_P(CloneTest, CloneFindsARenamedParentByItsId) {
+  CloneScenario scenario(GetParam(), {.node_count = 6});
+  CheckedVolume& parent = scenario.GetVolume();
+  CheckedVolume& clone = scenario.Clone(scenario.CreateImage());
+  Catalog catalog(scenario.GetAdmin().GetMetadata());
+  VolumeRecord record = scenario.Run(catalog.GetVolume(parent.name)).value();
+  record.previous_name = parent.name;
+  record.layout.name = parent.name = "renamed";
+  record.layout.AdvanceMembership();
+  ASSERT_TRUE(scenario.Run(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
+  for (const Member& member : record.layout.members) {
+    scenario.RunFor(10s);
+    const MoveOptions options{.source = member.store.address, .waits = true};
+    ASSERT_TRUE(scenario.Run(MoveReplica(scenario.GetAdminAccess(), parent.name, options)));
+  }
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.FetchClusterStatus().value().health, Health::kOk);
+  scenario.ReadAllBlocks(scenario.AttachVolume(clone));
+}
+
 TEST_P(CloneTest, StatusAndSafeToStopKnowTheParent) {
   CloneScenario scenario(GetParam(), {.node_count = 6});
   CheckedVolume& clone = scenario.Clone(scenario.CreateImage());

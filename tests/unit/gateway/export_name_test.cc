@@ -17,6 +17,13 @@ TEST(ExportNameTest, SuffixesSelectTheAccessAndTheId) {
       {"db0@ro@00000000000000ff:pod-1", {"db0", ExportAccess::kReadOnly, 0xff, 0, "pod-1"}},
       {"db0@single", {.volume_name = "db0", .is_single = true}},
       {"single", {"single"}},
+      {"db0@snapshot:a",
+       {.volume_name = "db0", .access = ExportAccess::kReadOnly, .snapshot_name = "a"}},
+      {"db0@snapshot:a@00000000000000ff",
+       {.volume_name = "db0",
+        .access = ExportAccess::kReadOnly,
+        .snapshot_name = "a",
+        .snapshot_id = 0xff}},
   };
   for (const auto& [text, expected_name] : cases) {
     EXPECT_EQ(ExportName::Parse(text).value(), expected_name) << text;
@@ -44,6 +51,10 @@ TEST(ExportNameTest, EachExportHasOneSpelling) {
                            "db0:pod",
                            "db0@00000000000000ff:pod@a",
                            "db0@00000000000000ff:pod@0000000000000000",
+                           "db0@snapshot",
+                           "db0@snapshot:a@ff",
+                           "db0@snapshot:a@ro",
+                           "db0@snapshot:a@0000000000000000",
                            "db0@00000000000000ff:",
                            "db0@00000000000000ff+1:pod",
                            "db0@live@00000000000000ff:pod",
