@@ -73,7 +73,8 @@ def test_other_classes_are_used_only_if_the_class_has_no_room(new_cluster, spare
     with connect(get_uri(cluster, "db")) as handle:
         handle.pwrite(FIRST_BLOCK, 0)
     cluster.wait_until(lambda: cluster.get_status()["health"] == "ok", "the volume is healthy")
-    cluster.kill(*(replica["node"] for replica in cluster.get_status()["volumes"][0]["replicas"][1:]))
+    replicas = cluster.get_status()["volumes"][0]["replicas"]
+    cluster.kill(*(replica["node"] for replica in replicas[1:]))
     plan = cluster.run("volume", "force-recover", "db", "--yes", "--client-stopped").stdout
     assert ("Class fast has no room" in plan) == (spare_class == "slow")
     with connect(get_uri(cluster, "db")) as handle:

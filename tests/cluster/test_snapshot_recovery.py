@@ -216,7 +216,8 @@ def test_recovery_from_before_a_flatten_inherits_again(cluster):
     model.create_clone("base", "first", "child")
     wait_until_healthy(cluster)
     # The parent keeps a replica on that node, and so has a copy of the snapshot there.
-    old_node = min(set(list_member_nodes(cluster, "child")) & set(list_member_nodes(cluster, "base")))
+    old_node = min(set(list_member_nodes(cluster, "child"))
+                   & set(list_member_nodes(cluster, "base")))
     cluster.stop(old_node)
     cluster.run("node", "drain", old_node, "--wait")
     cluster.run("node", "undrain", old_node)

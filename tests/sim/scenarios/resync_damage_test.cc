@@ -984,6 +984,7 @@ TEST_P(ResyncDamageTest, DamageScanReadsAPeerThatMissedAResize) {
   Client& client = scenario.Attach(kFirstGateway);
   scenario.WriteBlocks(client, kResyncedBlockCount - 1, kResyncedBlockCount + 1);
   scenario.WriteBlock(client, volume.block_count - 1);
+  scenario.WriteBlock(client, 0);  // A would repair an unchanged block from C.
   client.session.Close();
   scenario.RunFor(5s);
   scenario.GetNode(kB).Kill();
