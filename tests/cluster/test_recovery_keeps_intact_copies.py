@@ -25,11 +25,13 @@ def recover_beside_moved_disk(cluster, volume, moved_node):
     copy_store(moved_path, moved_path.with_suffix(".new"))
     moved_path.with_suffix(".new").rename(moved_path)
     cluster.get_store_path("node2").unlink()
+    cluster.stop("controller0")  # A learner for node2 would outdate the plan.
     cluster.start(*NODES)
     cluster.wait_until(lambda: "force-recover" in volume.get_info()["problem"],
                        "the volume needs a forced recovery")
     cluster.run("volume", "force-recover", volume.name, "--from", "node0", "--yes",
                 "--client-stopped")
+    cluster.start("controller0")
 
 
 def test_unchanged_block_is_repaired_from_a_replica_that_is_behind(cluster, create_volume):
