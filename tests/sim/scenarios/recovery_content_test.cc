@@ -135,9 +135,7 @@ TEST_P(RecoveryContentTest, NewReplicasNeedRoomForTheSnapshots) {
   }
   client.session.Close();
   scenario.RunFor(5s);
-  const Topology topology =
-      scenario.GetSimulation().RunTask(ReadTopology(scenario.GetAdminAccess().metadata)).value();
-  const uint64_t reservable_bytes = topology.GetStores().begin()->second.record.reservable_bytes;
+  const uint64_t reservable_bytes = scenario.GetNode(kB).GetReport().record.reservable_bytes;
   LoseDisks(scenario, {kB, kC});
   // Leaves each empty store room for the volume's size, but not for its snapshots.
   VolumeLayout filler = scenario.GetLayout(scenario.GetVolume());
