@@ -11,7 +11,8 @@ The gateway's file then made A suspect, but the gateway adopted C's log and serv
 
 **Fix.** `WitnessKeeper` keeps every position that it hears of since its own last commit, whatever its member. The writer adopts no log that lacks one. Each `AttachRequest`
 carries them, so the finding is durable and binds writers without a witness. A replica that has such an entry commits it, and a replica that has followed a log
-without it becomes suspect. `status` then reports a lost quorum, and `force-recover --from` continues from the replica that has the write.
+without it becomes suspect. `status` then reports a lost quorum, and `force-recover` continues from the replica that has the write. The others have higher
+positions, so `ReplicaStatus::lacks_witnessed_commit` ranks them last.
 
 Keeping only the highest position would fail: C's witness has a later epoch, of the log that replaced the entry. Marking C as diverged was rejected, because
 `status` would then name C as the replica with the missing writes.
@@ -21,8 +22,5 @@ A replica that serves another client is not marked, since that client has alread
 
 **What remains.** A gateway presents its file only when a client connects. If B returns before that without the commit mark, the controller's writer truncates the entry.
 The loss is then reported at the gateway's next attach, but the write is gone.
-
-Without `--from`, `force-recover` proposes the highest log, which is the suspect one of C. The node's log names the right command, and `status` does not.
-`ReplicaStatus` should tell this kind of suspect replica from one with a damaged journal, so that `FindBestCopy` ranks it last.
 
 **Tests.** `DivergenceTest.R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch` and `R9WitnessAppliesAfterTheOldDiskHasChangedItsAddress`.

@@ -34,9 +34,17 @@ bool HasMixedBlocks(const ReplicaStatus& replica) {
          replica.last_position.seq > 0;
 }
 
+namespace {
+
+std::tuple<bool, LogPosition> GetLogRank(const ReplicaStatus& replica) {
+  return {!replica.lacks_witnessed_commit, GetContentPosition(replica)};
+}
+
+}  // namespace
+
 const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates) {
   const auto get_rank = [](const MemberStatus& member) {
-    return std::tuple(GetContentPosition(*member.replica), CanServe(member),
+    return std::tuple(GetLogRank(*member.replica), CanServe(member),
                       HasCompleteCopy(*member.replica),
                       UINT64_MAX - member.replica->deferred_block_count,
                       UINT64_MAX - member.replica->damaged_block_count,
@@ -57,7 +65,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   const MemberStatus* former = FindBestCopy(former_members);
   if (member == nullptr || former == nullptr) return member != nullptr ? member : former;
   const bool is_former_better =
-      GetContentPosition(*former->replica) > GetContentPosition(*member->replica) &&
+      GetLogRank(*former->replica) > GetLogRank(*member->replica) &&
       former->replica->generation >= member->replica->committed_generation;
   return is_former_better ? former : member;
 }

@@ -134,6 +134,9 @@ struct ReplicaStatus {
   uint64_t allocated_bytes = 0;  // In its extents.
   // It has committed entries that conflict with the volume's log. `state` is then kSuspect.
   bool is_diverged = false;
+  // It is suspect because it has followed a log that lacks an acknowledged entry, so its position
+  // may be above that of the replica which has the entry.
+  bool lacks_witnessed_commit = false;
   // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
   // VolumeLayout::HasVerifiedQuorum.
   bool is_unverified = false;
@@ -187,6 +190,7 @@ struct ReplicaStatus {
     visit(12, self.reserved_size_bytes);
     visit(13, self.allocated_bytes);
     visit(20, self.is_diverged);
+    visit(86, self.lacks_witnessed_commit);
     visit(21, self.is_unverified);
     visit(22, self.is_resync_blocked);
     visit(23, self.damaged_entry_position);

@@ -149,7 +149,9 @@ std::string PromiseHandler::GetDisconnectedOwnerName() const {
 void PromiseHandler::ApplyWitnessedCommits(const AttachRequest& request) {
   const ReplicaMetadata& metadata = core_.metadata;
   if (request.layout.volume_id != metadata.layout.volume_id ||
-      request.layout.generation < metadata.layout.generation || core_.log.IsSuspect() ||
+      request.layout.generation < metadata.layout.generation ||
+      (core_.log.IsSuspect() &&
+       (metadata.lacks_witnessed_commit || !core_.log.HasSpaceForAttach())) ||
       request.witnessed_commits.size() > kMaxWitnessedCommits ||
       (claim_ && claim_->is_client && claim_->is_established &&
        claim_->session_id != request.session_id)) {
@@ -162,9 +164,10 @@ void PromiseHandler::ApplyWitnessedCommits(const AttachRequest& request) {
       spdlog::error(
           "volume {0}: replica {1:016x} is suspect: it has followed a log that lacks the "
           "acknowledged entry ({2}, {3}), because a member's disk was rolled back. Start all nodes "
-          "of the volume, and run `walbd volume force-recover {0} --from NODE` with the node whose "
-          "replica is not suspect",
+          "of the volume, and run `walbd volume force-recover {0}`",
           metadata.layout.name, core_.GetReplicaId(), position.epoch, position.seq);
+      core_.metadata.lacks_witnessed_commit = true;
+      core_.SaveMetadata();
       core_.log.SetSuspect(true);
       RejectWriter(RejectionReason::kSuspect);
       return ReleaseClaim();

@@ -90,8 +90,9 @@ struct ReplicaMetadata {
   EpochHistory missed_epochs;
   uint64_t released_seq = 0;  // The highest LogMarks::released_seq. It may be saved late.
   CommitWitness witness;      // From the last MarkRequest that had one.
-  // See ReplicaStatus for both.
+  // See ReplicaStatus for these three.
   bool is_diverged = false;
+  bool lacks_witnessed_commit = false;
   bool is_unverified = false;
   // A committed position that no deferred block is newer than. Writers pass it to every member, so
   // that the one with the intact copies keeps its log up to there even if that log is unproven.
@@ -121,6 +122,7 @@ struct ReplicaMetadata {
     visit(86, self.missed_epochs);
     visit(87, self.released_seq);
     visit(3, self.is_diverged);
+    visit(88, self.lacks_witnessed_commit);
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);
     visit(120, self.damage);

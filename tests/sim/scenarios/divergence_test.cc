@@ -210,8 +210,8 @@ TEST_P(DivergenceTest, R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch) {
   scenario.RunFor(60s);
   EXPECT_EQ(FetchVolumeStatus(scenario).health, Health::kUnavailable);
   Simulation& simulation = scenario.GetSimulation();
-  const Result<RecoveryPlan> plan = simulation.RunTask(
-      PlanForcedRecoveryFrom(scenario.GetAdminAccess(), scenario.GetVolume().name, "node1"));
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
   ASSERT_TRUE(plan) << plan.error().message;
   ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
   gateway.Start();

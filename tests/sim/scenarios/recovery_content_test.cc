@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/survivor_layout.h"
+#include "controller/topology.h"
 #include "tests/sim/scenarios/snapshot_scenario.h"
 
 namespace walbd::sim {
