@@ -78,6 +78,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 ## Control plane
 
 - [Noticing that etcd has gone back](catalog-epoch.md)
+- [Names, ids and missing records](names-and-ids.md)
 - [One library of administrative operations](admin-operations.md)
 - [Commands that run late](late-commands.md)
 - [The contract for programs, and the REST API](rest-api.md)

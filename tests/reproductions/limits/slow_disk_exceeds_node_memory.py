@@ -4,7 +4,6 @@
 the disk unlimited.
 """
 import resource
-import time
 
 from common import get_memory_mib
 from harness import IS_CONTROL, MIB, Cluster, note, run_main, wait_for
@@ -21,7 +20,7 @@ def main():
     ) as cluster:
         disks = ThrottledDisks(cluster, "1T", ["node0"])
         cluster.up()
-        Bench(
+        bench = Bench(
             cluster,
             "load",
             "--create",
@@ -43,7 +42,7 @@ def main():
             "--poll-us",
             0,
         )
-        time.sleep(6)
+        assert wait_for(lambda: "measure" in open(bench.log_path).read(), 300), "no load started"
         disks.set_limits(write_bps=0 if IS_CONTROL else MIB)
         is_exceeded = wait_for(lambda: get_memory_mib(cluster, "node0", "RssAnon") > BUDGET_MIB, 30)
         note(
