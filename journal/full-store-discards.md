@@ -26,7 +26,7 @@ the last part, which acknowledges the write, passed the first. An entry now move
 **What can still block a discard.**
 
 - A write that needs space to preserve a snapshot's block, and a flatten's copy. Neither is requested.
-- Writes that were numbered above the threshold, if they use up all of it, or while the volume had no quorum.
+- Writes that were numbered above the threshold, if they use up all of it, or while the quorum waited for a resync.
 - A waiting write that the discard overlaps, or so many that the guest's queue has no slot for the discard.
 
 **Tests.** `FullStoreDiscardTest`. A quarter of the simulator's seeds have overcommitted stores, which are always low on space but never full: 600 seeds each passed plain, and with `--shards`, `--snapshots` and `--clones`.

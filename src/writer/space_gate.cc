@@ -29,8 +29,10 @@ SpaceGate::SpaceGate(EventLoop& loop, const VolumeLayout& layout, const MemberSe
         send_entries();
       }) {}
 
+// The last report of a member counts while it is away, because it will probably return as full.
 bool SpaceGate::IsActive() const {
-  return std::ranges::any_of(members_, [](const auto& member) { return NeedsRequests(*member); });
+  return std::ranges::any_of(
+      members_, [](const auto& member) { return member->GetProgress().is_low_on_space; });
 }
 
 std::optional<size_t> SpaceGate::SelectNextEntry() const {
@@ -41,6 +43,8 @@ std::optional<size_t> SpaceGate::SelectNextEntry() const {
   const bool has_quorum =
       layout_.HasQuorum([this](size_t index) { return CanAcknowledge(*members_[index]); });
   if (!has_quorum && has_write_only_member) return std::nullopt;
+  if (!layout_.HasQuorum([this](size_t index) { return members_[index]->IsFollowing(); }))
+    return std::nullopt;
   return window_.FindReadyEntry([&](const LogEntry& entry) {
     return entry.kind != EntryKind::kWrite || layout_.HasQuorum([&](size_t index) {
       MemberSession& member = *members_[index];

@@ -53,7 +53,6 @@ class ConfinedVmTest : public VmScenarioTest {
   Status GrantDuringDetach(bool waits_for_confirmation) {
     scenario.GetControllers().front().Kill();
     StopVm(StartVm(kFirstGateway));
-    scenario.RunFor(100ms);  // The release needs only two replicas, and A must not lose it.
     // The command then waits for C, before it can commit an epoch.
     scenario.GetNode(kC).Kill();
     scenario.GetNode(kA).Kill();

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <future>
+#include <thread>
 
 #include "config/files.h"
 #include "gateway/relay_protocol.h"
@@ -51,8 +52,13 @@ TEST_F(RelayProcessTest, LockLastsUntilTheLastConnectionEnds) {
   EXPECT_FALSE(IsLocked());
 }
 
-TEST_F(RelayProcessTest, LoadSucceedsWithoutAGatewayAndItsTokenSurvivesAReconnect) {
-  EXPECT_TRUE(OpenProcess()->LoadToken("token"));
+TEST_F(RelayProcessTest, LoadWaitsForAnAbsentGatewayAndItsTokenSurvivesAReconnect) {
+  std::future<Status> loaded =
+      std::async(std::launch::async, [this] { return OpenProcess()->LoadToken("token"); });
+  while (!std::filesystem::exists(GetTokenPath(path_, id_))) std::this_thread::yield();
+  EXPECT_EQ(AnswerNextRequest(std::string(kSuccessReply) + "\n").get(),
+            fmt::format("load {}\n", id_));
+  EXPECT_TRUE(loaded.get());
   OpenProcess();
   EXPECT_EQ(ReadTextFile(GetTokenPath(path_, id_)), "token");
 }
@@ -70,10 +76,12 @@ TEST_F(RelayProcessTest, LoadFailsWithTheGatewaysReason) {
   EXPECT_EQ(request.get(), fmt::format("load {}\n", id_));
 }
 
-TEST_F(RelayProcessTest, LoadSucceedsIfTheGatewayStopsBeforeItsReply) {
-  std::future<std::string> request = AnswerNextRequest("");
-  EXPECT_TRUE(OpenProcess()->LoadToken("token"));
-  EXPECT_EQ(request.get(), fmt::format("load {}\n", id_));
+TEST_F(RelayProcessTest, LoadIsRepeatedIfTheGatewayStopsBeforeItsReply) {
+  std::future<Status> loaded =
+      std::async(std::launch::async, [this] { return OpenProcess()->LoadToken("token"); });
+  for (const std::string& reply : {std::string(), std::string(kSuccessReply) + "\n"})
+    EXPECT_EQ(AnswerNextRequest(reply).get(), fmt::format("load {}\n", id_));
+  EXPECT_TRUE(loaded.get());
 }
 
 TEST_F(RelayProcessTest, CopyOfTheTokenIsUsedOnlyWhileTheGatewayIsAbsent) {

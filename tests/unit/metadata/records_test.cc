@@ -60,8 +60,11 @@ TEST(Records, InvalidUtf8InAFailureTextIsEncodable) {
 }
 
 TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
-  EXPECT_EQ(DecodeRecordValue<ClusterRecord>(R"({"version": 5})").error().code,
-            ErrorCode::kUnsupported);
+  EXPECT_EQ(
+      DecodeRecordValue<ClusterRecord>(fmt::format(R"({{"version": {}}})", kFormatVersion + 1))
+          .error()
+          .code,
+      ErrorCode::kUnsupported);
   EXPECT_EQ(DecodeRecordValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id,
             255);
 }
