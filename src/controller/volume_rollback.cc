@@ -6,6 +6,7 @@
 
 #include "controller/attachment_admin.h"
 #include "controller/clone_admin.h"
+#include "controller/clone_health.h"
 #include "controller/command_scope.h"
 #include "controller/current_record.h"
 #include "controller/member_requests.h"
@@ -27,6 +28,7 @@ constexpr Duration kRollbackRetryDelay = 100ms;
 // A gateway releases a volume shortly after its last connection closes.
 constexpr Duration kRollbackDetachTimeout = 1s;
 constexpr size_t kMaxConcurrentRestores = 4;
+constexpr const char* kRollbackOwnerName = "volume rollback";
 
 // The attachment that writes the snapshot's blocks.
 class RollbackSession {
@@ -90,7 +92,7 @@ class RollbackSession {
   DirectWriterOptions MakeOptions(const VolumeLayout& layout,
                                   const OwnershipRecord* decided_record) {
     DirectWriterOptions options{{.layout = layout,
-                                 .owner_name = "volume rollback",
+                                 .owner_name = kRollbackOwnerName,
                                  .expects_writes = decided_record != nullptr,
                                  .rollback_id = rollback_.id,
                                  .ignores_ancestors = true,
@@ -369,7 +371,15 @@ Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout) {
   if (!inspection) co_return std::unexpected(inspection.error());
   layout = inspection->status.record.layout;
   if (layout.settings.rollback != rollback) co_return Status();
-  if (!rollback.IsConfirmed()) co_return co_await CancelRollback(cluster, layout.name, rollback);
+  if (!rollback.IsConfirmed()) {
+    // A running command waits for an unreachable member between its two records.
+    const std::string owner_name = inspection->status.owner_name.value_or("");
+    if (owner_name == kRollbackOwnerName || owner_name == kImportOwnerName) {
+      co_return MakeError(ErrorCode::kConflict, "volume {} is attached by {}", layout.name,
+                          owner_name);
+    }
+    co_return co_await CancelRollback(cluster, layout.name, rollback);
+  }
   RollbackSession session(cluster, layout, rollback, /*decided_record=*/nullptr);
   const Status attached = co_await session.WaitUntilIdle();
   if (!attached) co_return attached;

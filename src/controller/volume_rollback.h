@@ -40,7 +40,7 @@ struct RollbackStart {
 Task<Result<VolumeLayout>> BeginRollback(ClusterAccess cluster, RollbackStart start);
 
 // Finishes the rollback of `layout`, or cancels it if it is not confirmed. Fails with kConflict
-// while another process is running a confirmed one.
+// while another process is running it.
 Task<Status> ResumeRollback(ClusterAccess cluster, VolumeLayout layout);
 
 // Ends a rollback that cannot finish. The volume keeps a mix of its old content and the snapshot's.

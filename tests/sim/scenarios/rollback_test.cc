@@ -88,6 +88,13 @@ TEST_P(RollbackTest, P9InterruptedRollbackSurvivesAPowerCutAndKeepsItsSnapshot) 
   EXPECT_TRUE(RollBack(image));
 }
 
+// Each layout change of the command waits longer for node C than a controller's takeover delay.
+TEST_P(RollbackTest, ControllerDoesNotCancelTheRollbackOfARunningCommand) {
+  ChangeContent(volume);
+  scenario.GetNetwork().Partition(scenario.GetAdmin().GetName(), scenario.GetNode(kC).GetName());
+  EXPECT_TRUE(RollBack(image));
+}
+
 TEST_P(RollbackTest, ControllerFinishesAnInterruptedRollbackAfterATakeover) {
   ChangeContent(volume);
   Result<uint64_t> result;
