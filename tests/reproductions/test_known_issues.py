@@ -43,6 +43,7 @@ EXPECTED_FAILURES = [
     ("history/old_crash_delays_attach", 55, STRICT),
     ("history/pacer_keeps_outage_rate", 40, RACY),
     ("history/reconnect_blocks_discard_on_full_store", 50, RACY),
+    ("history/recovery_prefers_unmarked_lagging_replica", 25, RACY),
     ("history/reload_hands_volume_to_other_gateway", 20, RACY),
     ("history/uncommitted_epochs_refuse_gateway", 55, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
