@@ -46,6 +46,12 @@ def find_mount(path: Path) -> Mount | None:
     return next((mount for mount in reversed(list_mounts()) if mount.path == path), None)
 
 
+def is_bind_mounted(device: str) -> bool:
+    """Returns whether the node of `device` is the source of a bind mount."""
+    lines = Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
+    return any(line.split(" ")[3] == f"/{Path(device).name}" for line in lines)
+
+
 def format_if_blank(device: str, file_system_type: str) -> None:
     if run_program("blkid", "--probe", device, allowed_status=BLKID_NOT_FOUND):
         return

@@ -14,11 +14,19 @@ from .file_systems import (Mount, find_mount, format_if_blank, grow_file_system,
                            run_program, unmount)
 from .messages import BYTES_UNIT, INODES_UNIT, Message, NodeFeature
 from .stacked_devices import (create_overlay, ensure_guard, get_overlay_path, grow_guards,
-                              remove_stacked_devices)
+                              remove_overlay, remove_stacked_devices)
 
 
 def is_mounted_from(mount: Mount | None, device: str) -> bool:
     return mount is not None and mount.source in (device, get_overlay_path(device))
+
+
+def mount_overlay(device: str, path: Path, file_system_type: str, options: list[str]) -> None:
+    try:
+        mount_device(create_overlay(device, path.parent), path, file_system_type, options)
+    except CsiError:
+        remove_overlay(device)  # No NodeUnstageVolume follows a failed staging.
+        raise
 
 
 def stage_file_system(mapping: Json, path: Path, file_system_type: str, options: list[str]) -> None:
@@ -36,8 +44,7 @@ def stage_file_system(mapping: Json, path: Path, file_system_type: str, options:
         except CsiError as error:
             # A copy of a mounted file system lacks synced data until its journal is replayed.
             logging.info("%s is mounted through an overlay, because %s", device, error)
-            mount_device(create_overlay(device, path.parent), path, file_system_type,
-                         [*options, "ro"])
+            mount_overlay(device, path, file_system_type, [*options, "ro"])
     grow_file_system(device)  # A clone may be larger than its source.
 
 
@@ -89,10 +96,8 @@ class NodeService:
             attachment = request.publish_context.get("attachment", "")
             mapping = {"name": name, "attachment": attachment, "read_only": is_read_only,
                        **self._devices.map_volume(name, attachment, is_read_only)}
-            with hold_device(mapping) as device:
-                if request.volume_capability.HasField("block"):
-                    ensure_guard(device, SECTOR_SIZE)
-                else:
+            if not request.volume_capability.HasField("block"):
+                with hold_device(mapping):
                     stage_file_system(mapping, path, file_system_type, list(settings.mount_flags))
         return {}
 
@@ -104,7 +109,7 @@ class NodeService:
                 # A fenced device may be gone by now.
                 with ignore_errors(StatusCode.FAILED_PRECONDITION), hold_device(mapping) as device:
                     remove_stacked_devices(device)
-                self._devices.unmap_volume(request.volume_id)
+                self._devices.unmap_volume(mapping)
         return {}
 
     def node_publish_volume(self, request: Message) -> Json:

@@ -1,8 +1,8 @@
 """Loop devices and overlays on top of a mapped device. They outlive the driver's process.
 
 The kernel gives the index of a disconnected /dev/nbdN to the next volume once nothing has it open,
-and a published device node would then lead to that volume. So a staged raw volume has a *guard*: a
-read-only loop device, which keeps it open. The guard is also what a read-only publication gets.
+and a published device node would then lead to that volume. So a published raw volume has a *guard*:
+a read-only loop device, which keeps it open. The guard is also what a read-only publication gets.
 """
 
 import os

@@ -9,8 +9,8 @@ wrote the second.
 
 **Cause.** The kernel frees a disconnected device's index at its last close, and a bind mount of a device node does not open it.
 
-**Fix.** A staged raw volume has a read-only loop device on top, which keeps it open until `NodeUnstageVolume`. A descriptor in the driver or the keeper would
-end with their container. The driver adds the loop device at its start to volumes that release 0.4 has staged, and replaces a target that has another device.
+**Fix.** A published raw volume has a read-only loop device on top, which keeps it open until `NodeUnstageVolume`. A descriptor in the driver or the keeper would
+end with their container. The driver adds the loop device at its start to volumes that release 0.4 has published, and replaces a target that has another device.
 
 **Cost.** Nodes need the module `loop`, as a kubelet does for raw volumes.
 

@@ -173,23 +173,40 @@ def test_every_confirmed_snapshot_can_be_restored(cluster, csi):
         "FAILED_PRECONDITION")
 
 
+class StaleReadError(AssertionError):
+    pass
+
+
 class KubernetesNode:
     """The node service in a guest, and the calls of a kubelet."""
 
     def __init__(self, cluster, directory, resources):
-        port = cluster.base_port + 7
+        self._port = port = cluster.base_port + 7
         self.host = host = resources.enter_context(contextlib.closing(HostGuest(
             cluster, directory, GUEST_PROGRAMS, GUEST_PATHS,
             network_options=f",hostfwd=tcp:127.0.0.1:{port}-:1")))
         host.set_up()
+        self._config_path = cluster.get_config_path("gateway0")
+        self.start_driver()
         host.run(f"""
             echo '{FORWARDER}' >/tmp/forwarder.py
-            {DRIVER_DIRECTORY}/walbd-csi --socket /tmp/csi.sock --walbd {host.executable} \\
-                --gateway-config {cluster.get_config_path("gateway0")} >/dev/console 2>&1 &
-            until [ -e /tmp/csi.sock ]; do kill -0 $!; sleep 0.1; done
             nc -ll -p 1 -e python3 /tmp/forwarder.py >/dev/null 2>&1 &""")
         self.controller = start_controller_service(cluster, directory, resources)
-        self.service = CsiClient(f"127.0.0.1:{port}")
+
+    def start_driver(self):
+        self.host.run(f"""
+            {DRIVER_DIRECTORY}/walbd-csi --socket /tmp/csi.sock --walbd {self.host.executable} \\
+                --gateway-config {self._config_path} >/dev/console 2>&1 &
+            echo $! >/tmp/csi.pid
+            until [ -e /tmp/csi.sock ]; do kill -0 $!; sleep 0.1; done""")
+        self.service = CsiClient(f"127.0.0.1:{self._port}")
+
+    def kill_driver(self):
+        """Also kills the keepers, as the end of the driver's container does."""
+        del self.service  # A later call must not get its connection.
+        self.host.run("""
+            kill -9 $(cat /tmp/csi.pid) $(ps | awk '/[v]olume map/ { print $1 }')
+            rm /tmp/csi.sock""")
 
     def attach_volume(self, name, capability, is_read_only=False):
         fields = {"volume_id": name, "staging_target_path": f"/staged/{name}",
@@ -227,6 +244,63 @@ def test_path_of_a_fenced_raw_volume_reaches_no_other_volume(kubernetes_node):
     node.host.run("! head -c 1 /pods/first")
     node.detach_volume("first")
     assert "first" not in node.host.run("walbd volume list-mapped")
+
+
+def test_restarted_driver_reconnects_a_device_with_a_waiting_read(kubernetes_node):
+    node, host = kubernetes_node, kubernetes_node.host
+    node.controller.create_volume("raw", MIB, BLOCK)
+    node.attach_volume("raw", BLOCK)
+    node.kill_driver()
+    host.kill_gateway()
+    host.start_gateway()
+    host.run("""
+        losetup -d /dev/loop0  # Release 0.4 published without a guard.
+        dd if=/pods/raw of=/tmp/block bs=4K count=1 skip=200 >/dev/null 2>&1 &
+        until grep -q 'State:.D' /proc/$!/status; do sleep 0.1; done""")
+    node.start_driver()
+    host.run("until [ -s /tmp/block ] && losetup -a | grep -q nbd0; do sleep 0.1; done")
+
+
+def test_stalled_probe_does_not_prevent_unstaging(kubernetes_node):
+    node = kubernetes_node
+    node.controller.create_volume("raw", MIB, BLOCK)
+    node.attach_volume("raw", BLOCK)
+    node.host.kill_gateway()
+    node.host.run("until ps | grep -q '[d]d if=/dev/nbd'; do sleep 0.1; done")
+    node.detach_volume("raw")
+    assert "raw" not in node.host.run("walbd volume list-mapped")
+
+
+@pytest.mark.xfail(raises=StaleReadError, strict=True,
+                   reason="journal/bugs/read_only_publication_reads_stale_cache.md")
+def test_read_only_publication_reads_the_writes_of_another_pod(kubernetes_node):
+    node = kubernetes_node
+    node.controller.create_volume("raw", MIB, BLOCK)
+    node.attach_volume("raw", BLOCK)
+    node.service.call("NodePublishVolume", volume_id="raw", staging_target_path="/staged/raw",
+                      target_path="/pods/reader", volume_capability=BLOCK, readonly=True)
+    content = node.host.run("""
+        exec 5</pods/reader
+        head -c 3 /pods/reader >/dev/null
+        echo new | dd of=/pods/raw conv=notrunc,fsync 2>/dev/null
+        head -c 3 /pods/reader""")
+    if content != "new":
+        raise StaleReadError(content)
+
+
+def test_failed_staging_does_not_block_a_later_attachment(kubernetes_node):
+    node = kubernetes_node
+    read_only = {"mount": {}, "access_mode": {"type": AccessMode.MULTI_NODE_READER_ONLY}}
+    node.controller.create_volume("blank", 8 * MIB)
+    context = node.controller.publish_volume("blank", "gateway0", read_only)
+    assert node.service.get_failure(
+        "NodeStageVolume", volume_id="blank", staging_target_path="/staged/blank",
+        volume_capability=read_only, publish_context=context) == "INTERNAL"
+    node.kill_driver()
+    node.start_driver()
+    node.controller.call("ControllerUnpublishVolume", volume_id="blank")
+    node.host.run("while ls /sys/block/nbd*/pid; do sleep 0.5; done >/dev/null 2>&1")
+    node.attach_volume("blank", FILE_SYSTEM)
 
 
 def test_device_keeps_its_index_while_it_is_formatted(new_cluster, kubernetes_node):
