@@ -124,7 +124,7 @@ std::string MakeToken(const ProcessState& state) {
   ProcessState token{.disks = state.disks};
   for (DiskState& disk : token.disks) {
     if (disk.IsNamed() || disk.origin == GuestOrigin::kLoaded) disk.origin = GuestOrigin::kKnown;
-    // Release 0.4 rejects a token that has a disk without this id.
+    // A destination that opens the volume without a named attachment needs this id.
     if (disk.guest.attachment_id == 0) disk.guest.attachment_id = 1;
   }
   std::erase_if(token.disks,

@@ -1,5 +1,7 @@
 #include "gateway/process_state.h"
 
+#include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 namespace walbd {
@@ -31,17 +33,37 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, vm, is_incoming, has_lost_disks
                                    token_hash, disks, devices)
 // NOLINTEND
 
+using NamedDisks = std::map<size_t, DiskState>;
+constexpr const char* kNamedDisksKey = "named_disks";
+
 std::string GetDeviceKey(const ExportName& name) {
   const std::string key = ExportName{name.volume_name, name.access}.Format();
   return name.attachment_name.empty() ? key : fmt::format("{}:{}", key, name.attachment_name);
 }
 
-std::string EncodeProcessState(const ProcessState& state) { return nlohmann::json(state).dump(); }
+// Release 0.4 would copy a named disk's stale versions into its tokens. It ignores `named_disks`,
+// which maps an index of ProcessState::disks to its disk.
+std::string EncodeProcessState(const ProcessState& state) {
+  ProcessState unnamed_state = state;
+  std::erase_if(unnamed_state.disks, [](const DiskState& disk) { return disk.IsNamed(); });
+  nlohmann::json json = unnamed_state;
+  NamedDisks named_disks;
+  for (size_t index = 0; index < state.disks.size(); ++index) {
+    if (state.disks[index].IsNamed()) named_disks.emplace(index, state.disks[index]);
+  }
+  if (!named_disks.empty()) json[kNamedDisksKey] = named_disks;
+  return json.dump();
+}
 
 Result<ProcessState> DecodeProcessState(std::string_view text) {
   ProcessState state;
   try {
-    nlohmann::json::parse(text).get_to(state);
+    const nlohmann::json json = nlohmann::json::parse(text);
+    json.get_to(state);
+    for (const auto& [index, disk] : json.value(kNamedDisksKey, NamedDisks())) {
+      const auto position = static_cast<ptrdiff_t>(std::min(index, state.disks.size()));
+      state.disks.insert(state.disks.begin() + position, disk);
+    }
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kCorruption, "{}", error.what());
   }

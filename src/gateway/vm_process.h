@@ -80,6 +80,8 @@ struct VmProcess {
   std::unique_ptr<Watch> exit_watch;
   bool has_exited = false;
   size_t running_join_count = 0;
+  // This gateway process has applied the last token, which is of a snapshot and not of `-incoming`.
+  bool has_loaded_snapshot = false;
   Status load_status;  // Of the last token. kUnavailable means that its joins must be repeated.
 };
 

@@ -306,6 +306,12 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
                                                                bool is_exclusive) {
   if (disk->saved->GetState().origin == GuestOrigin::kLoaded && HasUnverifiedHandover(layout)) {
     AcceptLoadedGuest(*disk);
+    // The session of a named attachment holds its requests from the token's arrival until this
+    // call.
+    if (disk->saved->IsNamed()) {
+      std::ignore = co_await router_.LoadGuest(disk->saved->GetName().volume_name,
+                                               disk->saved->GetSessionKey(), disk->saved);
+    }
   }
   const DiskState initial_state = disk->saved->GetState();
   ExportRouter::OpenRequest request{

@@ -112,6 +112,7 @@ Status VmRegistry::ApplyStoredToken(const ProcessPointer& process) {
   const uint64_t token_hash = HashTokenFile(path, *token);
   if (process->file->GetState().token_hash != token_hash) {
     Status saved = process->file->Update(SaveMode::kRequired, [&](ProcessState& state) {
+      process->has_loaded_snapshot = !state.is_incoming;
       process->load_status = ApplyToken(state, *token);
       state.token_hash = token_hash;
     });
@@ -139,7 +140,8 @@ Task<> VmRegistry::Join(ProcessPointer process, DiskPointer disk) {
   if (state.origin != GuestOrigin::kLoaded) {
     status = co_await router_.LoadGuest(state.name.volume_name, disk->saved->GetSessionKey(),
                                         disk->saved);
-  } else if (const ImageReader reader = MakeImageReader(disk)) {
+  } else if (const ImageReader reader = MakeImageReader(disk);
+             reader && process->has_loaded_snapshot) {
     // `loadvm` reverts a qcow2 image together with the guest, by writing the volume.
     const std::optional<bool> is_reverted = co_await RunWithDeadline(
         loop_, IsImageAtSnapshot(reader), loop_.GetTime() + kRevertCheckTimeout);
@@ -171,7 +173,11 @@ Task<> VmRegistry::Join(ProcessPointer process, DiskPointer disk) {
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::LookUpAndAttach(DiskPointer disk) {
   Result<VolumeLayout> layout = disk->layout.value_or(VolumeLayout());
-  if (!disk->layout) layout = co_await router_.LookUpLayout(disk->saved->GetName());
+  // An unverified handover admits any loaded guest, and may have ended since the disk's last open.
+  const bool needs_lookup =
+      !disk->layout ||
+      (disk->saved->GetState().origin == GuestOrigin::kLoaded && HasUnverifiedHandover(*layout));
+  if (needs_lookup) layout = co_await router_.LookUpLayout(disk->saved->GetName());
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   co_return co_await Attach(disk, std::move(*layout));
 }

@@ -9,7 +9,7 @@ import pytest
 
 from harness.attachments import IN_USE, on_either_host, on_nbd
 from harness.cluster import BLOCK_SIZE
-from harness.processes import assert_fails
+from harness.processes import assert_fails, run_command
 from harness.raw_nbd import RawNbdClient, connect_to_gateway
 from harness.scripted_vm import get_start_error
 from harness.volume import connect
@@ -135,6 +135,29 @@ def test_guest_is_restored_only_if_no_other_client_has_written(hosts):
     create_attachment(hosts, "second", "gateway1")
     hosts.assert_restore_is_refused(path, "gateway1", options=["--attachment", "second"])
     assert hosts.start_vm("gateway1", ["--attachment", "second"]).read(0) == "b"
+
+
+@on_nbd
+def test_guest_is_not_restored_on_an_image_with_a_later_snapshot(hosts):
+    create_attachment(hosts, "job")
+    uri = hosts.get_uri("--attachment", "job")
+    run_command("qemu-img", "create", "-f", "qcow2", "-o", "cluster_size=4k", uri, "1M")
+    vm = hosts.start_vm(options=["--attachment", "job"])
+    path = hosts.save_vm(vm)
+    vm.kill()
+    run_command("qemu-io", "-f", "qcow2", uri, "-c", "write 0 4k")
+    run_command("qemu-img", "snapshot", "-c", "later", uri)
+    hosts.assert_restore_is_refused(path, options=["--attachment", "job"])
+
+
+def test_destination_is_served_under_an_unverified_handover(hosts):
+    source = start_named_vm(hosts, "source")
+    source.write(0, "a")
+    hosts.run_volume("handover", "start", "--to", "gateway1", "--unverified")
+    create_attachment(hosts, "destination", "gateway1", "--predecessor", "source")
+    destination = hosts.migrate_vm(source, options=["--attachment", "destination"])
+    destination.write(1, "b")
+    assert destination.read(0) == "a"
 
 
 def test_write_of_a_resumed_source_fences_its_successor(hosts):

@@ -127,7 +127,11 @@ def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_
     names = NODES if names == "nodes" else [names]
     source, destination = start_pre_copy_phase(hosts)
     source.write(1, "b")
-    cluster.kill(*names)
+    if "gateway1" in names and hosts.front_end == "vhost-user":
+        # QEMU must see the close first: journal/bugs/post_copy_switchover_loses_guest.md.
+        kill_destination_gateway(cluster, destination)
+    else:
+        cluster.kill(*names)
     source.execute("migrate-start-postcopy")
     if "gateway0" in names:  # QEMU's flush of the disk waits for the source's gateway.
         cluster.start(*names)

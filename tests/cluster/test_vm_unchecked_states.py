@@ -61,6 +61,16 @@ def test_snapshot_is_refused_after_its_own_process_has_written(hosts, state_argu
     assert_snapshot_is_refused(hosts, vm)
 
 
+def test_snapshot_is_refused_after_the_end_of_an_unverified_handover(hosts, state_arguments):
+    hosts.run_volume("handover", "start", "--to", "gateway0", "--unverified")
+    vm = hosts.start_vm(arguments=state_arguments)
+    vm.write(0, "a")
+    hosts.run_volume("handover", "end")
+    assert run_snapshot_job(hosts, vm, "snapshot-save") is None
+    vm.write(0, "b")
+    assert_snapshot_is_refused(hosts, vm)
+
+
 @on_nbd
 @pytest.mark.parametrize("is_reverted", [True, False])
 def test_snapshot_loads_only_if_it_reverts_the_image_on_the_volume(hosts, state_arguments,
