@@ -30,6 +30,7 @@ In these cases the snapshot becomes incomplete and is imported, as in release 0.
 - The format version is below 5.
 - The replica's log is not proven to be a prefix of the writer's. It then trusts none of its snapshots.
 - An overcommitted store has no space for the blocks, or the delta's index is lost during the resync.
+- The store is [too full for the blocks that a missed snapshot repeats](bugs/resync_doubles_snapshot_space.md), and a peer has supplied them intact.
 - The node crashes between the start of the import and the record of that start. The preserved blocks remain.
 
 By reading: if no peer could list the snapshot's changes, its list lacks the blocks that changed back between two snapshots. Reads and differences between snapshots are right. A peer whose log ends inside that interval, and that imports the snapshot

@@ -15,6 +15,7 @@
 #include "protocol/snapshot_client.h"
 #include "protocol/validation.h"
 #include "replica/snapshot_keeper.h"
+#include "store/superblock.h"
 
 namespace walbd {
 namespace {
@@ -23,6 +24,8 @@ namespace {
 constexpr size_t kMaxConcurrentImportBatches = 32;
 constexpr Backoff kImportRetryDelay(100ms, 2s);
 constexpr int kWarnedFailureCount = 8;
+// Two copies with the same blocks can differ by their partly filled extents.
+constexpr uint64_t kSnapshotSizeToleranceBytes = 2 * kExtentSize;
 
 bool IsListed(const SnapshotList& list, uint64_t snapshot_id) {
   return std::ranges::count(list.snapshots, snapshot_id, &SnapshotInfo::id) > 0;
@@ -31,6 +34,11 @@ bool IsListed(const SnapshotList& list, uint64_t snapshot_id) {
 bool IsLearner(const ReplicaCore& core) {
   const Member* self = core.metadata.layout.FindMember(core.GetReplicaId());
   return self != nullptr && self->role == MemberRole::kLearner;
+}
+
+void MovePeerToFront(std::vector<Member>& peers, uint64_t replica_id) {
+  std::ranges::stable_partition(
+      peers, [replica_id](const Member& peer) { return peer.replica_id == replica_id; });
 }
 
 // Another member's store has replaced that of `peer` at its address.
@@ -50,6 +58,15 @@ uint64_t FindResyncBaseSnapshot(const ReplicaCore& core, std::span<const Snapsho
     }
   }
   return 0;
+}
+
+// Returns the space of the snapshot, if it is complete and `next_id` follows it in `list`.
+std::optional<uint64_t> FindAllocatedBytes(const SnapshotList& list, uint64_t snapshot_id,
+                                           uint64_t next_id) {
+  const auto position = std::ranges::find(list.snapshots, snapshot_id, &SnapshotInfo::id);
+  if (list.snapshots.end() - position < 2 || position[1].id != next_id || !position->is_complete)
+    return std::nullopt;
+  return position->allocated_bytes;
 }
 
 // Lists `ranges` as changed after a complete snapshot, by preserving its own version of them.
@@ -110,10 +127,17 @@ Task<> SnapshotImporter::RunResyncPhase(CopyProgress& progress) {
     core_.loop.CountEvent("replica.snapshot_import_started");
   }
   QuorumMonitor quorum(core_, [](uint64_t /*source_replica_id*/) {});
+  source_ids_.clear();
+  if (!snapshots_.CheckReservation()) co_await DropOversizedSnapshots(&quorum, progress);
   while (true) {
     const Status imported = co_await ImportIncompleteSnapshots(&quorum, progress);
     while (core_.log.IsSuspect()) co_await core_.changed.Wait();  // It will be replaced.
-    if (imported || imported.error().code == ErrorCode::kNotFound) break;
+    const bool has_ended = imported || imported.error().code == ErrorCode::kNotFound;
+    if (has_ended ? !snapshots_.CheckReservation() : imported.error().code == ErrorCode::kNoSpace) {
+      const bool has_dropped = co_await DropOversizedSnapshots(&quorum, progress);
+      if (has_dropped) continue;
+    }
+    if (has_ended) break;
     log_wait(imported.error());
     progress.RecordFailedAttempt();
     co_await Sleep(core_.loop, retry_delay.TakeDelay());
@@ -217,6 +241,44 @@ Task<> SnapshotImporter::ReplaceLostIndex(const QuorumMonitor* quorum, CopyProgr
   }
 }
 
+// A resync preserves what it overwrites for the replica's last snapshot, even a block that the
+// peers keep only for a later one. No reservation covers that second copy.
+Task<bool> SnapshotImporter::DropOversizedSnapshots(const QuorumMonitor* quorum,
+                                                    CopyProgress& progress) {
+  const size_t initial_count = source_ids_.size();
+  for (const Member& peer : core_.GetPeers()) {
+    const std::vector<SnapshotInfo> list = snapshots_.ListSnapshots().snapshots;
+    if (list.size() < 2) break;
+    const uint64_t flushed_seq = snapshots_.GetFlushedSeq();
+    const Result<ListSnapshotsReply> reply = co_await FetchList(peer, flushed_seq);
+    for (auto next = list.begin() + 1; reply && next != list.end(); ++next) {
+      const SnapshotInfo& snapshot = next[-1];
+      const std::optional<uint64_t> peer_bytes =
+          FindAllocatedBytes(reply->list, snapshot.id, next->id);
+      if (!peer_bytes || snapshot.allocated_bytes <= *peer_bytes + kSnapshotSizeToleranceBytes ||
+          source_ids_.contains(snapshot.id)) {
+        continue;
+      }
+      const auto complete = std::ranges::find(next, list.end(), true, &SnapshotInfo::is_complete);
+      const Import import{
+          .snapshot = snapshot,
+          .end_seq = complete == list.end() ? flushed_seq + 1 : complete->marker.seq,
+          .quorum = quorum,
+          .progress = &progress,
+          .is_dry_run = true};
+      const Status proven = co_await ImportFromPeer(peer, import);
+      // A deletion of the next snapshot adds blocks that the dry run has not covered.
+      if (!proven || !IsListed(snapshots_.ListSnapshots(), next->id)) continue;
+      spdlog::info("volume {}: replica {:016x} lacks space, and imports snapshot {:016x} again",
+                   core_.metadata.layout.name, core_.GetReplicaId(), snapshot.id);
+      core_.loop.CountEvent("replica.oversized_snapshot_dropped");
+      source_ids_[snapshot.id] = peer.replica_id;
+      co_await snapshots_.DropBlocks(snapshot.id);
+    }
+  }
+  co_return source_ids_.size() > initial_count;
+}
+
 Task<Status> SnapshotImporter::ImportIncompleteSnapshots(const QuorumMonitor* quorum,
                                                          CopyProgress& progress) {
   co_await ReplaceLostIndex(quorum, progress);
@@ -256,7 +318,10 @@ Task<Status> SnapshotImporter::ImportFromAnyPeer(Import import) {
   const SnapshotInfo& snapshot = import.snapshot;
   Status transient_error;
   bool has_answer = false;
-  for (const Member& peer : core_.GetPeers()) {
+  std::vector<Member> peers = core_.GetPeers();
+  if (const auto source = source_ids_.find(snapshot.id); source != source_ids_.end())
+    MovePeerToFront(peers, source->second);
+  for (const Member& peer : peers) {
     const Result<ListSnapshotsReply> reply = co_await FetchList(peer, import.end_seq - 1);
     const VolumeLayout& layout = core_.metadata.layout;
     const bool is_peer_newer = reply && reply->layout_generation > layout.generation;
@@ -275,7 +340,10 @@ Task<Status> SnapshotImporter::ImportFromAnyPeer(Import import) {
     if (!reply->list.IsReadable(snapshot.id)) continue;
     const Status imported = co_await ImportFromPeer(peer, import);
     if (imported) co_return imported;
-    transient_error = MakeError(ErrorCode::kUnavailable, "{}", imported.error().message);
+    const bool lacks_space = imported.error().code == ErrorCode::kNoSpace;
+    transient_error = MakeError(lacks_space ? ErrorCode::kNoSpace : ErrorCode::kUnavailable, "{}",
+                                imported.error().message);
+    if (lacks_space) break;
   }
   if (!transient_error) co_return transient_error;
   co_return MakeError(has_answer ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
@@ -285,8 +353,7 @@ Task<Status> SnapshotImporter::ImportFromAnyPeer(Import import) {
 Task<Status> SnapshotImporter::ImportFromPeer(Member source, Import import) {
   const uint64_t snapshot_id = import.snapshot.id;
   std::vector<Member> peers = core_.GetPeers();
-  std::ranges::stable_partition(
-      peers, [&source](const Member& peer) { return peer.replica_id == source.replica_id; });
+  MovePeerToFront(peers, source.replica_id);
   if (import.is_dry_run) peers.assign(1, source);
   for (uint64_t block = 0; block < kMaxVolumeBlocks;) {
     const ListSnapshotChangesRequest request{source.replica_id, snapshot_id, import.end_seq, block};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "protocol/snapshot_messages.h"
@@ -48,6 +49,9 @@ class SnapshotImporter {
   Task<bool> MustWaitFor(Member peer, ErrorCode code);
   // Drops a lost index, once a peer has shown that it can replace all of its blocks.
   Task<> ReplaceLostIndex(const QuorumMonitor* quorum, CopyProgress& progress);
+  // Drops the blocks of each snapshot that takes more space than on a peer, once that peer has
+  // shown that it can replace them. Returns whether it has dropped any.
+  Task<bool> DropOversizedSnapshots(const QuorumMonitor* quorum, CopyProgress& progress);
   // Replaces the damaged blocks of `data` by those of any voter. Fails while a voter that this
   // replica must wait for may still have one of them intact.
   Task<Result<BlockData>> ConfirmDamage(uint64_t snapshot_id, std::vector<BlockRange> ranges,
@@ -61,6 +65,8 @@ class SnapshotImporter {
   SnapshotKeeper& keeper_;
   SnapshotSet& snapshots_ = core_.log.GetSnapshots();
   uint64_t lost_index_snapshot_id_ = 0;
+  // For each snapshot that this resync has dropped as oversized, the replica with the smaller copy.
+  std::map<uint64_t, uint64_t> source_ids_;
 };
 
 }  // namespace walbd

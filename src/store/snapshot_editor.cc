@@ -131,6 +131,17 @@ void SnapshotEditor::DropLostIndexes(uint64_t snapshot_id) {
   for (const DeltaPointer& delta : lost_deltas) DropDamagedDelta(delta);
 }
 
+void SnapshotEditor::DropBlocks(uint64_t snapshot_id) {
+  const DeltaPointer head = state_.FindSnapshot(snapshot_id);
+  if (!head) return;
+  std::vector<DeltaHeader> headers;
+  for (const auto& [key, delta] : state_.deltas) {
+    if (state_.FindGroupHead(key) == head) headers.push_back(delta->header);
+  }
+  for (const DeltaHeader& header : headers) InsertDelta(header);
+  MarkIncomplete(head->header.key);
+}
+
 void SnapshotEditor::PrepareResync() {
   if (state_.resync_base_key == 0 && !state_.deltas.empty())
     state_.resync_base_key = state_.deltas.rbegin()->first;

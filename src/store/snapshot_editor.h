@@ -37,11 +37,12 @@ class SnapshotEditor {
   void DropUnloggedDeltas();
   // The index of `delta` is lost.
   void DropDamagedDelta(const DeltaPointer& delta);
-  // See SnapshotSet for these six.
+  // See SnapshotSet for these seven.
   void DeleteSnapshot(uint64_t snapshot_id);
   void PrepareResync();
   void AddMissingSnapshot(const SnapshotInfo& snapshot);
   void DropLostIndexes(uint64_t snapshot_id);
+  void DropBlocks(uint64_t snapshot_id);
   void StartImport(uint64_t trusted_seq, const SnapshotList& source_list);
   void MarkComplete(const DeltaPointer& delta);
 

@@ -67,6 +67,8 @@ class SnapshotSet {
   virtual Task<uint64_t> FindLostIndex() = 0;
   // Frees the blocks of such indexes, which makes the snapshot incomplete.
   virtual Task<> DropLostIndexes(uint64_t snapshot_id) = 0;
+  // Frees every block that the snapshot has preserved, which makes it incomplete.
+  virtual Task<> DropBlocks(uint64_t snapshot_id) = 0;
 
   // Requires that the block region has the log's content, and that a Flush has completed since.
   // Until StartImport, the snapshots so far also keep the blocks that a Copier overwrites, and

@@ -230,6 +230,10 @@ Task<> StoredSnapshotSet::DropLostIndexes(uint64_t snapshot_id) {
       [snapshot_id](SnapshotEditor& editor) { editor.DropLostIndexes(snapshot_id); });
 }
 
+Task<> StoredSnapshotSet::DropBlocks(uint64_t snapshot_id) {
+  return SubmitChange([snapshot_id](SnapshotEditor& editor) { editor.DropBlocks(snapshot_id); });
+}
+
 Task<> StoredSnapshotSet::PrepareResync() {
   if (!replica_.snapshots || core_.header.GetFormatVersion() < kIdentityFormatVersion) co_return;
   co_await SubmitChange(&SnapshotEditor::PrepareResync);

@@ -39,6 +39,7 @@ class StoredSnapshotSet final : public SnapshotSet {
                     const BlockData& data) override;
   Task<uint64_t> FindLostIndex() override;
   Task<> DropLostIndexes(uint64_t snapshot_id) override;
+  Task<> DropBlocks(uint64_t snapshot_id) override;
   Task<> PrepareResync() override;
   bool IsPreparedForResync() const override {
     return replica_.snapshots && replica_.snapshots->resync_base_key != 0;

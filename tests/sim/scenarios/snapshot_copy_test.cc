@@ -82,6 +82,26 @@ VerifyReport RunVerification(Scenario& scenario) {
       .value();
 }
 
+TEST_P(SnapshotCopyTest, ResyncAcrossAMissedSnapshotNeedsNoMoreSpaceThanThePeers) {
+  constexpr uint64_t kBlockCount = 12 * kExtentBlocks;
+  // The store has room for two versions of the volume, but not for three.
+  SnapshotScenario scenario(
+      GetParam(), {.volume_block_counts = {kBlockCount}, .node = {.disk_size = 168 * kMiB}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, kBlockCount);
+  Snapshot& older = scenario.Create();
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).Kill();
+  Snapshot& newer = scenario.Create();
+  scenario.WriteBlocks(client, 0, kBlockCount);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("the resync ends",
+                     [&] { return scenario.GetEventCount("replica.resync_ended") == 1; });
+  EXPECT_EQ(scenario.GetEventCount("replica.oversized_snapshot_dropped"), 1);
+  EXPECT_TRUE(scenario.Read(older, kC));
+  EXPECT_TRUE(scenario.Read(newer, kC));
+}
+
 TEST_P(SnapshotCopyTest, P9ResyncKeepsTheOnlyIntactCopyOfABlock) {
   SnapshotScenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
