@@ -64,6 +64,7 @@ EXPECTED_FAILURES = [
     ("snapshots/long_read_errors_destroy_snapshot_block", 55, RACY),
     ("snapshots/merge_stalls_on_full_store", 55, RACY),
     ("snapshots/read_of_lost_snapshot_waits", 40, STRICT),
+    ("snapshots/overwrite_exceeds_snapshot_reservation", 35, RACY),
     ("snapshots/restart_blocks_discard_after_snapshot", 45, RACY),
     ("snapshots/restart_loses_merge_reserve", 60, RACY),
     ("snapshots/resync_waits_for_unreserved_snapshot_space", 90, RACY),
