@@ -24,7 +24,8 @@ scope, and `GetVolumeStatus` read the record again by name, so an attachment com
 - **Dropping a request whose connection is closed on arrival.** A pause can fall after that check.
 - **A maximum age for requests.** A frozen machine does not know for how long it was frozen, nor for how long the request was in the network.
 - **Trusting the socket's state.** A partition also delays the client's close. Unless the API listens only on loopback, the controller sends an empty TLS record,
-  which an open socket acknowledges and a closed one resets. The NBD server uses the same probe.
+  which an open socket acknowledges and a closed one resets. The NBD server uses the same probe. TLS libraries limit consecutive empty records, so a
+  byte of the response's `HTTP/1.1 ` follows every 16 of them.
 - **One record for a rollback, void if the volume's version has changed.** A takeover or a forced recovery also changes the version, and would expose a partly
   restored volume.
 - **A snapshot cancels a flatten.** Periodic backups would keep a long flatten from ever finishing.

@@ -21,6 +21,10 @@ constexpr Duration kHttpIdleTimeout = 120s;
 constexpr Duration kHttpLingerTimeout = 1s;
 constexpr Duration kProbePollInterval = 1ms;
 constexpr Duration kProbeTimeout = 10s;
+// Go's TLS library ends a connection after more consecutive empty records, and OpenSSL after 32.
+constexpr size_t kMaxConsecutiveProbeCount = 16;
+// Every response begins with it, so a byte of it can separate two series of probes.
+constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
 
 std::string FormatErrorBody(ErrorCode code, const std::string& message) {
   const nlohmann::json json = {
@@ -29,8 +33,8 @@ std::string FormatErrorBody(ErrorCode code, const std::string& message) {
 }
 
 std::string FormatResponse(const HttpResponse& response, bool keeps_connection, bool omits_body) {
-  std::string text =
-      fmt::format("HTTP/1.1 {} {}\r\n", response.status, GetReasonPhrase(response.status));
+  std::string text = fmt::format("{}{} {}\r\n", kResponsePrefix, response.status,
+                                 GetReasonPhrase(response.status));
   if (!response.body.empty()) {
     text += fmt::format("Content-Type: application/json\r\nContent-Length: {}\r\n",
                         response.body.size());
@@ -120,10 +124,25 @@ class HttpServer::Connection final : public StreamHandler {
     std::memcpy(stream_->AllocateSendBytes(text.size()), text.data(), text.size());
   }
 
+  // Keeps the next probe within the client's limit of empty records. Returns false if it cannot.
+  bool ReserveProbe() {
+    if (consecutive_probe_count_ == kMaxConsecutiveProbeCount) {
+      if (sent_prefix_size_ == kResponsePrefix.size()) return false;
+      SendText(kResponsePrefix.substr(sent_prefix_size_++, 1));
+      consecutive_probe_count_ = 0;
+    }
+    ++consecutive_probe_count_;
+    return true;
+  }
+
   Task<Status> ConfirmClientIsWaiting() {
     EventLoop& loop = server_.loop_;
     const TimePoint deadline = loop.GetTime() + kProbeTimeout;
     bool is_probing = server_.has_remote_clients_ && stream_->StartProbe();
+    if (is_probing && state_ != State::kClosed && !ReserveProbe()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "concurrent changes have outdated too many attempts; repeat the request");
+    }
     while (is_probing && state_ != State::kClosed && loop.GetTime() < deadline) {
       is_probing = !stream_->PollProbe();
       if (is_probing) co_await Sleep(loop, kProbePollInterval);
@@ -143,7 +162,9 @@ class HttpServer::Connection final : public StreamHandler {
     Task<HttpResponse> handling = server_.handler_(std::move(client), std::move(request));
     const HttpResponse response = co_await std::move(handling);
     if (state_ == State::kClosed) co_return close_timer_.Start(Duration::zero());
-    SendText(FormatResponse(response, keeps_connection, omits_body));
+    const std::string text = FormatResponse(response, keeps_connection, omits_body);
+    SendText(std::string_view(text).substr(std::exchange(sent_prefix_size_, 0)));
+    consecutive_probe_count_ = 0;
     state_ = keeps_connection ? State::kSending : State::kSendingLast;
     close_timer_.Start(kHttpIdleTimeout);
   }
@@ -152,7 +173,9 @@ class HttpServer::Connection final : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   RequestParser parser_;
   State state_ = State::kNew;
-  Timer close_timer_;  // Destroys this object. It is stopped only in state kHandling.
+  size_t consecutive_probe_count_ = 0;
+  size_t sent_prefix_size_ = 0;  // The bytes of the next response that ReserveProbe has sent.
+  Timer close_timer_;            // Destroys this object. It is stopped only in state kHandling.
   TaskGroup request_task_;
 };
 

@@ -7,6 +7,7 @@ sockets, the parameter `id`, and the imports, which the simulator does not run.
 import importlib
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -32,15 +33,19 @@ def read_byte(cluster):
         return handle.pread(1, 0)
 
 
-@pytest.mark.cluster_options(controllers=2)
-@pytest.mark.parametrize("listen_host", ["127.0.0.1", "0.0.0.0"])
-def test_rollback_whose_client_has_left_discards_no_later_write(cluster, listen_host):
+def set_api_listen_host(cluster, listen_host):
     address = ApiClient(cluster).url.removeprefix("https://")
     cluster.stop("controller0")
     with cluster.edit_config("controller0") as config:
         config.setdefault("controller", {}).update(
             api_listen=address.replace("127.0.0.1", listen_host), api_advertise=address)
     cluster.start("controller0")
+
+
+@pytest.mark.cluster_options(controllers=2)
+@pytest.mark.parametrize("listen_host", ["127.0.0.1", "0.0.0.0"])
+def test_rollback_whose_client_has_left_discards_no_later_write(cluster, listen_host):
+    set_api_listen_host(cluster, listen_host)
     first_api, second_api = ApiClient(cluster), ApiClient(cluster, controller="controller1")
     first_api.call("PUT", "/volumes/db", NEW_VOLUME)
     first_api.call("PUT", "/volumes/db/grants/gateway0")
@@ -60,6 +65,23 @@ def test_rollback_whose_client_has_left_discards_no_later_write(cluster, listen_
 
     cluster.wait_until(has_ended, "the late request ends")
     assert read_byte(cluster) == b"c"
+
+
+def test_probes_of_contended_requests_break_no_connection(cluster):
+    """Each attempt to commit sends an empty TLS record, and OpenSSL accepts 32 in a row."""
+    set_api_listen_host(cluster, "0.0.0.0")
+    clients = [ApiClient(cluster) for _ in range(48)]
+    for client in clients:  # It also connects, so that no handshake competes with the load.
+        client.call("PUT", "/volumes/db", {**NEW_VOLUME, "read_only": True})
+
+    def attach_and_detach(index):
+        path = f"/volumes/db/attachments/job-{index}"
+        requests = [("PUT", path, {"gateway": "gateway0", "read_only": True}), ("DELETE", path)]
+        return [clients[index].request(*request)[0] for request in 3 * requests]
+
+    with ThreadPoolExecutor(len(clients)) as pool:
+        statuses = set().union(*pool.map(attach_and_detach, range(len(clients))))
+    assert {200, 204} <= statuses  # A broken connection raises instead.
 
 
 def test_request_with_an_id_affects_no_other_volume(cluster):
