@@ -1,12 +1,11 @@
 """With one node down and one file system full, a gateway restart ends all reads of a volume.
 
-Steps: three nodes, each store file on its own tmpfs. node0 is stopped, and unrelated data fills
-node1's file system. A client writes until its writes wait; reads still work. The gateway is
+Steps: three nodes, each store file on its own tmpfs. Unrelated data fills node1's file system, and
+a client writes more than its journal takes. node0 is stopped; reads still work. The gateway is
 restarted, and a new client reads the first block.
 
 Expected ("reads work on a full file system"): the read returns the block, as before the restart.
 Actual: it gets no data until space is freed, although two replicas are up and hold the block.
-The journal is so small that the waiting write exceeds its reserve.
 With --control the gateway is not restarted.
 """
 from full_file_system import *
@@ -32,13 +31,9 @@ def main():
         handle = cluster.connect("volume")
         handle.pwrite(b"a" * BLOCK, 0)
         time.sleep(1)
-        cluster.stop("node0")
-        write_range(handle, 4, first_mib=1)
-        time.sleep(1)
         fill_file_system(cluster.path("node1", "disk"))
-        assert (
-            within(15, lambda: write_range(handle, 64, first_mib=5)) is None
-        ), "the writes did not wait"
+        write_range(handle, 16, first_mib=1)
+        cluster.stop("node0")
         assert (
             read_first_block(cluster, 10) == b"a" * BLOCK
         ), "reads did not work before the restart"
