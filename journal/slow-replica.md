@@ -107,7 +107,7 @@ leave. The total rate then stays where it was, and the member never gains.
 - Gateways need wall clocks within about 50 ms of each other to keep a member current. With worse clocks, clients lose nothing.
 - With 60% reads at depth 8, the last measurement had one volume drifting at 90% (1,808 ms after 4 s). Its reads' wait makes its write queue look shallow.
 - When a member was left behind, the peers' drained journals absorbed a burst of 1.6 times the median rate. Saturated flushers now keep a limit of 1.1 times their rate for four more
-  cycles, and `SlowFlusherTest` allows 1.3 again. It covers 6.4 s. At 8.6 s of the same run, the member of half the speed was being paced again, and one window had 0.69 of the median.
+  cycles, and `SlowFlusherTest` allows 1.3 again. Its oscillation had [another cause](bugs/pacing_fills_journal_with_headers.md).
 - **Uneven nodes under bulk writes.** See the next section.
 - **Nodes that are slow in turn.** A member counts toward commit only with the whole log. When the next node slows down, the quorum needs either that
   node or the previous one, which has seconds of backlog. No pacing that keeps F4 can prevent that backlog. Removing the stall needs commits that

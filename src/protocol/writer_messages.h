@@ -240,7 +240,7 @@ struct Progress {
   uint64_t commit_seq = 0;          // It may know more than a writer that has just attached.
   uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
-  // Its store's append rate in the last kLoadPeriod, over the flusher's capacity. At most 100.
+  // Its store's append rate in the last kLoadPeriod, over the flusher's capacity.
   uint8_t flusher_load_percent = 0;
   // Not zero if its store has recently served a client's request below kBulkBlocks.
   uint8_t has_small_requests = 0;

@@ -147,7 +147,7 @@ uint8_t Throttle::SampleFlusherLoadPercent() {
   const double block_seconds = std::min(saturated_block_seconds_, flush_seconds_ / flushed_blocks_);
   const auto block_count = static_cast<double>(std::exchange(load_sample_blocks_, 0));
   const double percent = 100 * block_count * block_seconds / elapsed.count();
-  flusher_load_percent_ = static_cast<uint8_t>(std::min(percent, 100.0));
+  flusher_load_percent_ = static_cast<uint8_t>(std::min(percent, 255.0));
   return flusher_load_percent_;
 }
 

@@ -17,6 +17,10 @@ constexpr double kMaxWaitingOverUncommitted = 4;
 constexpr double kRefillRateShare = 1.1;
 // Admissions may fall this far behind the rate, so that a late timer does not lower it.
 constexpr Duration kPacingBurstTime = 1ms;
+// Waiting entries are admitted together, up to this far ahead of the rate. Single entries would
+// each get a journal header, and so fill the journals faster than the unpaced volume does.
+constexpr Duration kMaxPacingTurnTime = 5ms;
+constexpr double kMaxPacingTurnBlocks = 32;
 
 }  // namespace
 
@@ -38,7 +42,7 @@ bool WritePacer::StartPhase(const CommitTotals& totals, uint8_t flusher_load_per
   is_probing_ = is_probe;
   has_lagged_ = false;
   phase_end_time_ = now + (is_probe ? kProbeDuration : kLoadPeriod) - period_time;
-  next_admission_time_ = now;
+  next_admission_time_ = next_turn_time_ = now;
   return !is_probe;
 }
 
@@ -95,12 +99,12 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
   const std::chrono::duration<double> elapsed = now - std::exchange(decision_time_, now);
   waiting_block_seconds_ +=
       static_cast<double>(std::exchange(waiting_blocks_, 0)) * elapsed.count();
-  if (now < next_admission_time_) {
+  if (now < next_turn_time_) {
     // Clients that mostly have no write in flight would not slow down, so they never wait.
     const double max_waiting_blocks = kMaxWaitingOverUncommitted * unpaced_queue_blocks_ - 1;
     if (static_cast<double>(waiting_blocks) > max_waiting_blocks) return {};
     waiting_blocks_ = waiting_blocks;
-    return std::min(next_admission_time_, phase_end_time_) - now;
+    return std::min(next_turn_time_, phase_end_time_) - now;
   }
   // A member without a lag costs no rate that the flushers sustain, even after an inaccurate probe.
   double rate = LimitToFlushRate(std::numeric_limits<double>::infinity());
@@ -113,6 +117,9 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
   const std::chrono::duration<double> entry_time(static_cast<double>(cost_blocks) / rate);
   next_admission_time_ = std::max(next_admission_time_, now - kPacingBurstTime) +
                          std::chrono::duration_cast<Duration>(entry_time);
+  const double turn_seconds = std::min(ToSeconds(kMaxPacingTurnTime), kMaxPacingTurnBlocks / rate);
+  if (waiting_blocks <= cost_blocks || ToSeconds(next_admission_time_ - now) >= turn_seconds)
+    next_turn_time_ = next_admission_time_;
   return {};
 }
 

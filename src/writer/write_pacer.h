@@ -81,7 +81,8 @@ class WritePacer {
   double flusher_load_ = 0;          // At the end of the last cycle.
   Sample probes_;                    // Decaying sums.
   double unpaced_queue_blocks_ = 0;  // The mean cost that awaits the quorum without pacing.
-  TimePoint next_admission_time_;
+  TimePoint next_admission_time_;     // At the paced rate.
+  TimePoint next_turn_time_;          // No entry is admitted before it.
   TimePoint decision_time_;           // Of the last TryAdmit.
   uint64_t waiting_blocks_ = 0;       // Since then.
   double waiting_block_seconds_ = 0;  // In this cycle.

@@ -68,7 +68,7 @@ TEST_P(SlowFlusherTest, F1RateDoesNotOscillateBesideASlowerFlusher) {
   SetBlockWriteTime(kC, kBlockWriteTime * GetParam() / 100);
   StartWrites();
   scenario_.RunFor(1s);  // The journals absorb the first writes.
-  std::vector<uint64_t> write_counts(64);
+  std::vector<uint64_t> write_counts(120);
   std::ranges::generate(write_counts, [this] { return CountWrites(100ms); });
   SCOPED_TRACE(fmt::format("writes per 100 ms: {}", write_counts));
   std::ranges::sort(write_counts);
