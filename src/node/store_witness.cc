@@ -40,6 +40,12 @@ void StoreWitness::SaveTombstone(const StoredTombstone& tombstone, Callback<Stat
   SaveRecord([done = std::move(done)]() mutable { done(Status()); });
 }
 
+void StoreWitness::AddCreation(uint64_t replica_id, const VolumeLayout& layout) {
+  // A rename by release 0.4 opens no epoch, and would be reported as a lost creation.
+  if (store_.GetFormatVersion() < kIdentityFormatVersion) return;
+  witness_.AddCreation(replica_id, layout.volume_id, layout.name);
+}
+
 void StoreWitness::ReserveForRevocations(size_t revocations_size) {
   revocations_size_ = revocations_size;
   if (store_.GetProperty(StoreProperty::kCatalogWitness).size() + revocations_size >

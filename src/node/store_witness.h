@@ -17,9 +17,7 @@ class StoreWitness final : public WitnessService {
   Task<> WaitUntilChecked() { return witness_.WaitUntilChecked(); }
   const GetWitnessReply& GetRecord() const override { return record_; }
   void SaveTombstone(const StoredTombstone& tombstone, Callback<Status> done) override;
-  void AddCreation(uint64_t replica_id, const VolumeLayout& layout) override {
-    witness_.AddCreation(replica_id, layout.volume_id, layout.name);
-  }
+  void AddCreation(uint64_t replica_id, const VolumeLayout& layout) override;
   void RemoveCreation(uint64_t replica_id) override { witness_.RemoveCreation(replica_id); }
   // Drops the oldest tombstones until StoreProperty::kRevocations can have `revocations_size`
   // bytes.

@@ -262,6 +262,54 @@ TEST_P(CatalogEpochTest, ControllerAloneNoticesARestore) {
   EXPECT_FALSE(IsConfirmed());
 }
 
+class CreationWitnessTest : public ScenarioTest {
+ protected:
+  // Opens an epoch, and creates the volume "new" in it. No controller raises `format_version`.
+  void StartCluster(uint32_t format_version) {
+    scenario_.emplace(GetParam(), ClusterOptions{.initial_format_version = format_version,
+                                                 .controller_count = 0});
+    Simulation& simulation = scenario_->GetSimulation();
+    ASSERT_TRUE(simulation.RunTask(AdvanceCatalogEpoch(scenario_->GetAdmin().GetMetadata())));
+    scenario_->RunFor(kDetectionTime);
+    snapshot_ = scenario_->GetMetadataServer().TakeSnapshot();
+    const VolumeSpec spec{.name = "new", .size_bytes = 16 * kBlockSize};
+    ASSERT_TRUE(simulation.RunTask(CreateVolume(scenario_->GetAdminAccess(), spec)));
+  }
+
+  bool IsConfirmed() { return scenario_->FetchClusterStatus().value().catalog.is_confirmed; }
+
+  std::optional<Scenario> scenario_;
+  MemoryKeyValueServer::Snapshot snapshot_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CreationWitnessTest, ScenarioTest::GetSeeds());
+
+TEST_P(CreationWitnessTest, StoresReportALostCreation) {
+  StartCluster(kFormatVersion);
+  scenario_->GetMetadataServer().Restore(snapshot_);
+  scenario_->RunFor(kDetectionTime);
+  EXPECT_FALSE(IsConfirmed());
+  Simulation& simulation = scenario_->GetSimulation();
+  ASSERT_TRUE(simulation.RunTask(RebuildCatalog(scenario_->GetAdminAccess(), {})));
+  EXPECT_TRUE(simulation.RunTask(DeleteVolume(scenario_->GetAdminAccess(), "new")));
+}
+
+// Release 0.4 renames a volume without opening an epoch.
+TEST_P(CreationWitnessTest, RenameAtFormatVersion4IsNoLostCreation) {
+  StartCluster(kFeatureFormatVersion);
+  Simulation& simulation = scenario_->GetSimulation();
+  Catalog catalog(scenario_->GetAdmin().GetMetadata());
+  VolumeRecord record = simulation.RunTask(catalog.GetVolume("new")).value();
+  record.previous_name = std::exchange(record.layout.name, "renamed");
+  record.layout.AdvanceMembership();
+  record.layout.rename_generation = record.layout.generation;
+  ASSERT_TRUE(simulation.RunTask(CommitVolumeRecord(scenario_->GetAdminAccess(), record)));
+  // It breaks the watches, and loses nothing.
+  scenario_->GetMetadataServer().Restore(scenario_->GetMetadataServer().TakeSnapshot());
+  scenario_->RunFor(kDetectionTime);
+  EXPECT_TRUE(IsConfirmed());
+  EXPECT_TRUE(simulation.RunTask(DeleteVolume(scenario_->GetAdminAccess(), "renamed")));
+}
+
 TEST_P(CatalogEpochTest, RestoreRepeatsADeletionThatTwoMembersMissed) {
   Kill({members_[1], members_[2]});
   Delete();
