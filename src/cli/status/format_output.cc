@@ -17,7 +17,8 @@ std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
                 "detection of a restored catalog"};
   }
   if (status.cluster.format_version < kIdentityFormatVersion) {
-    features.emplace_back("the checks of snapshots, attachments and names that need version 5");
+    features.emplace_back("snapshots that outlast a resync");
+    features.emplace_back("ids in export names");
   }
   return features;
 }
