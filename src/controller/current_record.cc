@@ -46,8 +46,24 @@ Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::
     // The previous change may have been interrupted, and no controller need be running.
     std::vector<Member> members =
         ListMembersWithOlderLayout(inspection->status, inspection->topology);
+    members = co_await SelectLayoutRecipients(cluster.stores, inspection->status, members);
     co_await SendLayout(cluster.stores, std::move(members), inspection->status.record.layout);
   }
+}
+
+Task<std::vector<Member>> SelectLayoutRecipients(StoreClient& client, const VolumeStatus& volume,
+                                                 std::vector<Member> members) {
+  if (HasQuorum(volume, CanVote)) co_return members;
+  const VolumeLayout& layout = volume.record.layout;
+  std::vector<Member> recipients;
+  for (const Member& member : members) {
+    const Result<VolumeLayout> own_layout = co_await FetchLayout(client, member, layout.volume_id);
+    if (!own_layout) continue;
+    const std::optional<Rollback>& rollback = own_layout->settings.rollback;
+    if (!rollback || !rollback->IsConfirmed() || rollback == layout.settings.rollback)
+      recipients.push_back(member);
+  }
+  co_return recipients;
 }
 
 Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> members,

@@ -13,6 +13,12 @@ namespace walbd {
 // has updated the record in time.
 Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::string name);
 
+// Returns those of `members` that may be sent the layout of `volume`. Without a quorum, a member
+// that stopped during a rollback cannot replay the rest of it. It keeps its layout, from which a
+// forced recovery learns that its content is mixed.
+Task<std::vector<Member>> SelectLayoutRecipients(StoreClient& client, const VolumeStatus& volume,
+                                                 std::vector<Member> members);
+
 // Whether `current`, which may be a later layout, still has the change that made `changed`.
 using ChangePredicate = bool (*)(const VolumeLayout& current, const VolumeLayout& changed);
 

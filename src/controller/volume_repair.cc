@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/assessment.h"
+#include "controller/current_record.h"
 #include "controller/grant_settlement.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
@@ -212,7 +213,14 @@ Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume)
   if (plan.action == RepairAction::kAddLearner)
     co_return co_await AddLearner(plan.member, plan.purpose, volume);
   if (plan.action == RepairAction::kSettleGrants) co_return co_await CommitSettledGrants(volume);
-  if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
+  if (plan.action == RepairAction::kSendLayout) {
+    plan.members = co_await SelectLayoutRecipients(context_.cluster.stores, volume, plan.members);
+    if (plan.members.empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "layout generation {} waits for a quorum",
+                          record_.layout.generation);
+    }
+    co_return co_await ResendLayout(plan.members);
+  }
   const Status changed = co_await ChangeMembers(std::move(plan.members), record_.move);
   if (!changed) co_return changed;
   const std::string_view event_name = GetEventName(plan.action);

@@ -1,11 +1,12 @@
 """`catalog rebuild`, `catalog restore` and `force-recover` on volumes with snapshots and clones."""
 
 import random
+import subprocess
 
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB, NODES
-from harness.processes import assert_fails
+from harness.processes import TIMEOUT_SECONDS, assert_fails
 from harness.snapshots import get_uri, list_snapshots
 from harness.volume import connect
 from test_catalog_backup import erase_etcd
@@ -232,3 +233,46 @@ def test_recovery_from_before_a_flatten_inherits_again(cluster):
         cluster.run("volume", "force-recover", volume, "--yes", "--client-stopped")
     cluster.start("controller0")
     model.assert_cluster_matches()
+
+
+def test_replica_without_a_quorum_keeps_the_layout_of_its_partial_import(cluster, directory,
+                                                                         resources):
+    size = 32 * MIB
+    cluster.run("volume", "create", "source", "--size", size)
+    for name, options in (("a", ["--incremental"]), ("b", ["--since", "a"])):
+        with connect(get_uri(cluster, "source")) as handle:
+            for offset in range(0, size, MIB):
+                handle.pwrite(name.encode() * MIB, offset)
+        cluster.run("snapshot", "create", "source", name)
+        cluster.run("volume", "export", "source", directory / name, "--snapshot", name, *options)
+    cluster.run("volume", "delete", "source", "--yes")
+    cluster.run("volume", "import", "copy", directory / "a", "--incremental")
+    wait_until_healthy(cluster)
+
+    def get_commit_seq():
+        return min(replica["commit_seq"] for replica in get_volume(cluster, "copy")["replicas"])
+
+    first_seq = get_commit_seq()
+    command = resources.enter_context(subprocess.Popen(
+        [cluster.executable, "volume", "import", "copy", "-", "--incremental", "--config",
+         cluster.get_config_path()], stdin=subprocess.PIPE))
+    resources.callback(command.kill)
+    difference = (directory / "b").read_bytes()
+    command.stdin.write(difference[:size * 3 // 4])
+    command.stdin.flush()
+    cluster.wait_until(lambda: get_commit_seq() > first_seq + 10, "each replica has a part")
+    cluster.kill("node0")
+    command.communicate(difference[size * 3 // 4:], timeout=TIMEOUT_SECONDS)
+    assert command.returncode == 0
+    cluster.kill(*NODES[1:])
+    for node in NODES[1:]:
+        cluster.get_store_path(node).unlink()
+    cluster.start(*NODES)
+    cluster.wait_until(lambda: "waits for a quorum" in cluster.read_log("controller0"),
+                       "the controller has withheld the layout")
+    plan = cluster.run("volume", "force-recover", "copy", "--yes", "--client-stopped").stdout
+    assert "rolled it back to snapshot a" in plan
+    cluster.wait_until(lambda: not get_volume(cluster, "copy")["settings"]["rolling_back"],
+                       "the controller has undone the import")
+    with connect(get_uri(cluster, "copy")) as handle:
+        assert all(handle.pread(MIB, offset) == b"a" * MIB for offset in range(0, size, MIB))
