@@ -13,5 +13,6 @@ wrote the second.
 end with their container. The driver adds the loop device at its start to volumes that release 0.4 has published, and replaces a target that has another device.
 
 **Cost.** Nodes need the module `loop`, as a kubelet does for raw volumes.
+A pod's close is no longer the last one, so it neither writes nor drops the page cache. A kubelet's own loop device has that effect too while the pod exists.
 
 **Test.** `test_path_of_a_fenced_raw_volume_reaches_no_other_volume` in `tests/cluster/test_csi.py`.
