@@ -278,6 +278,8 @@ def test_switchover_waits_for_the_end_of_an_outage_at_the_destination(
         assert destination.read(0) == "a"
     else:  # On an overloaded machine, the outage outlasts the relay's timeout.
         assert "has not attached the guest's volumes" in cluster.read_log("relay1")
+        wait_until(source.is_running, "the source runs")
+        source.write(1, "c")
 
 
 @on_nbd
