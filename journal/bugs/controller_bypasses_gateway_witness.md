@@ -12,7 +12,7 @@ The gateway's file then made A suspect, but the gateway adopted C's log and serv
 **Fix.** `WitnessKeeper` keeps every position that it hears of since its own last commit, whatever its member. The writer adopts no log that lacks one. Each `AttachRequest`
 carries them, so the finding is durable and binds writers without a witness. A replica that has such an entry commits it, and a replica that has followed a log
 without it becomes suspect. `status` then reports a lost quorum, and `force-recover` continues from the replica that has the write. The others have higher
-positions, so `ReplicaStatus::lacks_witnessed_commit` ranks them last.
+positions, so they [report the lacking entry](recovery_prefers_unmarked_lagging_replica.md).
 
 Keeping only the highest position would fail: C's witness has a later epoch, of the log that replaced the entry. Marking C as diverged was rejected, because
 `status` would then name C as the replica with the missing writes.

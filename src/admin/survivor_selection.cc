@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "admin/damage_scan.h"
@@ -36,15 +37,26 @@ bool HasMixedBlocks(const ReplicaStatus& replica) {
 
 namespace {
 
-std::tuple<bool, LogPosition> GetLogRank(const ReplicaStatus& replica) {
-  return {!replica.lacks_witnessed_commit, GetContentPosition(replica)};
+// A log with an acknowledged entry outranks the higher ones that have replaced that entry, unless
+// those have writes of their own.
+std::tuple<bool, LogPosition> GetLogRank(const ReplicaStatus& replica,
+                                         std::span<const MemberStatus> candidates) {
+  const LogPosition position = GetContentPosition(replica);
+  bool has_lacked_commit = false;
+  for (const MemberStatus& candidate : candidates) {
+    if (!candidate.replica || !candidate.replica->lacked_commit) continue;
+    const LackedCommit& lacked = *candidate.replica->lacked_commit;
+    if (lacked.has_later_writes) return {false, position};
+    has_lacked_commit = has_lacked_commit || lacked.IsInLog(position);
+  }
+  return {has_lacked_commit, position};
 }
 
 }  // namespace
 
 const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates) {
-  const auto get_rank = [](const MemberStatus& member) {
-    return std::tuple(GetLogRank(*member.replica), CanServe(member),
+  const auto get_rank = [&](const MemberStatus& member) {
+    return std::tuple(GetLogRank(*member.replica, candidates), CanServe(member),
                       HasCompleteCopy(*member.replica),
                       UINT64_MAX - member.replica->deferred_block_count,
                       UINT64_MAX - member.replica->damaged_block_count,
@@ -65,7 +77,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   const MemberStatus* former = FindBestCopy(former_members);
   if (member == nullptr || former == nullptr) return member != nullptr ? member : former;
   const bool is_former_better =
-      GetLogRank(*former->replica) > GetLogRank(*member->replica) &&
+      GetLogRank(*former->replica, volume.members) > GetLogRank(*member->replica, volume.members) &&
       former->replica->generation >= member->replica->committed_generation;
   return is_former_better ? former : member;
 }

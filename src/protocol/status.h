@@ -102,6 +102,23 @@ constexpr std::string_view GetReplicaStateName(ReplicaState state) {
   return kNames.at(std::to_underlying(state));
 }
 
+// An acknowledged entry that a replica's log has replaced, because a disk was rolled back.
+struct LackedCommit {
+  LogPosition position;
+  uint64_t replacing_epoch = 0;
+  bool has_later_writes = true;  // False if the log has only the starts of epochs from there on.
+
+  // Whether a log that ends at `last_position` has the entry.
+  bool IsInLog(LogPosition last_position) const {
+    return last_position >= position && last_position.epoch < replacing_epoch;
+  }
+
+  bool operator==(const LackedCommit&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.position, self.replacing_epoch, self.has_later_writes);
+  }
+};
+
 struct ReplicaStatus {
   uint64_t replica_id = 0;
   uint64_t volume_id = 0;
@@ -136,7 +153,7 @@ struct ReplicaStatus {
   bool is_diverged = false;
   // It is suspect because it has followed a log that lacks an acknowledged entry, so its position
   // may be above that of the replica which has the entry.
-  bool lacks_witnessed_commit = false;
+  std::optional<LackedCommit> lacked_commit;
   // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
   // VolumeLayout::HasVerifiedQuorum.
   bool is_unverified = false;
@@ -190,7 +207,7 @@ struct ReplicaStatus {
     visit(12, self.reserved_size_bytes);
     visit(13, self.allocated_bytes);
     visit(20, self.is_diverged);
-    visit(86, self.lacks_witnessed_commit);
+    visit(86, self.lacked_commit);
     visit(21, self.is_unverified);
     visit(22, self.is_resync_blocked);
     visit(23, self.damaged_entry_position);

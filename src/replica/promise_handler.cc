@@ -9,6 +9,23 @@
 #include "replica/access_control.h"
 
 namespace walbd {
+namespace {
+
+// Returns nothing unless the replica's history has replaced the entry at `position`.
+std::optional<LackedCommit> FindLackedCommit(const ReplicaMetadata& metadata, uint64_t last_seq,
+                                             LogPosition position) {
+  for (const EpochHistory* epochs : {&metadata.missed_epochs, &metadata.matched_epochs}) {
+    if (!HasReplacedEntry(*epochs, position)) continue;
+    const auto first = std::ranges::upper_bound(*epochs, position.epoch, {}, &EpochRecord::epoch);
+    const uint64_t start_count =
+        std::count_if(first, epochs->end(),
+                      [=](const EpochRecord& record) { return record.first_seq <= last_seq; });
+    return LackedCommit{position, first->epoch, last_seq >= first->first_seq + start_count};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 PromiseHandler::PromiseHandler(Replica& replica, ReplicaCore& core, LayoutKeeper& layouts,
                                std::move_only_function<void()> stop_following)
@@ -150,23 +167,21 @@ void PromiseHandler::ApplyWitnessedCommits(const AttachRequest& request) {
   const ReplicaMetadata& metadata = core_.metadata;
   if (request.layout.volume_id != metadata.layout.volume_id ||
       request.layout.generation < metadata.layout.generation ||
-      (core_.log.IsSuspect() &&
-       (metadata.lacks_witnessed_commit || !core_.log.HasSpaceForAttach())) ||
+      (core_.log.IsSuspect() && (metadata.lacked_commit || !core_.log.HasSpaceForAttach())) ||
       request.witnessed_commits.size() > kMaxWitnessedCommits ||
       (claim_ && claim_->is_client && claim_->is_established &&
        claim_->session_id != request.session_id)) {
     return;
   }
   for (const LogPosition position : request.witnessed_commits) {
-    if (HasReplacedEntry(metadata.matched_epochs, position) ||
-        HasReplacedEntry(metadata.missed_epochs, position)) {
+    if (const auto lacked = FindLackedCommit(metadata, core_.log.GetLastPosition().seq, position)) {
       core_.loop.CountEvent("replica.rollback_detected");
       spdlog::error(
           "volume {0}: replica {1:016x} is suspect: it has followed a log that lacks the "
           "acknowledged entry ({2}, {3}), because a member's disk was rolled back. Start all nodes "
           "of the volume, and run `walbd volume force-recover {0}`",
           metadata.layout.name, core_.GetReplicaId(), position.epoch, position.seq);
-      core_.metadata.lacks_witnessed_commit = true;
+      core_.metadata.lacked_commit = lacked;
       core_.SaveMetadata();
       core_.log.SetSuspect(true);
       RejectWriter(RejectionReason::kSuspect);

@@ -61,7 +61,7 @@ ReplicaStatus Replica::GetStatus() const {
       .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
       .allocated_bytes = log.GetAllocatedBytes(),
       .is_diverged = IsDiverged(),
-      .lacks_witnessed_commit = core_.metadata.lacks_witnessed_commit && log.IsSuspect(),
+      .lacked_commit = log.IsSuspect() ? core_.metadata.lacked_commit : std::nullopt,
       .is_unverified = core_.metadata.is_unverified,
       .is_reserved = promises_.IsReserved(),
       .is_resync_blocked = resyncer_.GetProgress().unavailable_block.has_value(),
@@ -242,7 +242,7 @@ void Replica::ApplyForcedRecovery() {
       std::max(core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(generation));
   core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.
   core_.metadata.is_diverged = false;
-  core_.metadata.lacks_witnessed_commit = false;
+  core_.metadata.lacked_commit.reset();
   core_.metadata.is_unverified = false;
   resyncer_.Abandon();
   core_.SaveMetadata();

@@ -10,6 +10,7 @@
 #include "protocol/commit_witness.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
+#include "protocol/status.h"
 #include "replica/damage_record.h"
 
 namespace walbd {
@@ -92,7 +93,7 @@ struct ReplicaMetadata {
   CommitWitness witness;      // From the last MarkRequest that had one.
   // See ReplicaStatus for these three.
   bool is_diverged = false;
-  bool lacks_witnessed_commit = false;
+  std::optional<LackedCommit> lacked_commit;
   bool is_unverified = false;
   // A committed position that no deferred block is newer than. Writers pass it to every member, so
   // that the one with the intact copies keeps its log up to there even if that log is unproven.
@@ -122,7 +123,7 @@ struct ReplicaMetadata {
     visit(86, self.missed_epochs);
     visit(87, self.released_seq);
     visit(3, self.is_diverged);
-    visit(88, self.lacks_witnessed_commit);
+    visit(88, self.lacked_commit);
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);
     visit(120, self.damage);

@@ -43,7 +43,6 @@ EXPECTED_FAILURES = [
     ("history/old_crash_delays_attach", 55, STRICT),
     ("history/pacer_keeps_outage_rate", 40, RACY),
     ("history/reconnect_blocks_discard_on_full_store", 50, RACY),
-    ("history/recovery_prefers_unmarked_lagging_replica", 25, RACY),
     ("history/reload_hands_volume_to_other_gateway", 20, RACY),
     ("history/uncommitted_epochs_refuse_gateway", 55, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
@@ -122,6 +121,7 @@ PASSING_COMMANDS = [
     "virsh_migration --front-end vhost-user",
     "virsh_migration --front-end nbd",
     "store/overcommit_full",
+    "history/recovery_prefers_unmarked_lagging_replica",
     # One disk has missed the write of a checksum page before format version 3.
     "store/lost_page_write_before_switch --control",
 ]
@@ -252,7 +252,8 @@ def test_each_open_bug_names_an_expected_failure():
 def test_table_lists_the_scripts_of_the_open_bugs():
     table_names = {name for name, _, _ in EXPECTED_FAILURES}
     paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
-    fixed_names = {SLOW_NODE_SCRIPT, "store/overcommit_full"}
+    fixed_names = {SLOW_NODE_SCRIPT, "store/overcommit_full",
+                   "history/recovery_prefers_unmarked_lagging_replica"}
     assert table_names | fixed_names == {f"{path.parent.name}/{path.stem}" for path in paths}
     journal_text = "".join(read_open_bugs().values())
     assert table_names == set(re.findall(r"tests/reproductions/(\w+/\w+)\.py", journal_text))
