@@ -399,8 +399,10 @@ TEST_P(ResyncDamageTest, S9RestartKeepsDamageAfterAttachesHaveUsedUpTheirReserve
   }
   scenario.StartNodes({kA, kB});
   scenario.RunFor(5s);
-  for (const size_t index : {kA, kB})
+  for (const size_t index : {kA, kB}) {
+    scenario.FetchReplicaStatus(index);  // It may meet the connection from before the power cut.
     EXPECT_EQ(scenario.FetchReplicaStatus(index).value().damaged_block_count, 1);
+  }
 }
 
 TEST(DamageRecordTest, CoversEveryBlockWithABoundedRegionCount) {
