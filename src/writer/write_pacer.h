@@ -78,9 +78,9 @@ class WritePacer {
   TimePoint lag_time_ = TimePoint::min();  // The last one of a nearly equal member.
   TimePoint phase_end_time_;
   Sample last_cycle_;
-  double flusher_load_ = 0;          // At the end of the last cycle.
-  Sample probes_;                    // Decaying sums.
-  double unpaced_queue_blocks_ = 0;  // The mean cost that awaits the quorum without pacing.
+  double flusher_load_ = 0;           // At the end of the last cycle.
+  Sample probes_;                     // Decaying sums.
+  double unpaced_queue_blocks_ = 0;   // The mean cost that awaits the quorum without pacing.
   TimePoint next_admission_time_;     // At the paced rate.
   TimePoint next_turn_time_;          // No entry is admitted before it.
   TimePoint decision_time_;           // Of the last TryAdmit.

@@ -18,7 +18,9 @@ NOBODY_ID = 65534
 
 
 def build_package(executable, directory):
-    run_command(REPOSITORY / "scripts/package.sh", executable.parent, directory)
+    # The default level takes a minute of processor time for the debug symbols.
+    run_command("env", "DPKG_DEB_COMPRESSOR_LEVEL=0", REPOSITORY / "scripts/package.sh",
+                executable.parent, directory)
     [package] = directory.glob("walbd_*.deb")
     return package
 
