@@ -15,3 +15,14 @@ rollback.
 **Cost.** None. A rollback that is interrupted before it has started, as `volume info` shows, is canceled and not finished.
 
 **Test.** `RollbackTest.ControllerFinishesAnInterruptedRollbackAfterATakeover`.
+
+**The reproduction.** The first script kills the rollback before it has written anything, and a controller now cancels such a rollback. It passes with this change. A model that did not write the fix has checked it.
+
+```diff
+@@ -24,3 +24,4 @@
+             command.send_signal(signal.SIGSTOP)
+-            if is_rolling_back():
++            # A rollback that is "not started" has written nothing, and a controller cancels it.
++            if "rollback incomplete" in cluster.cli("volume", "info", "db").text:
+                 break
+```

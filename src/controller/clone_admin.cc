@@ -168,6 +168,7 @@ std::vector<uint64_t> ListPossiblyClonedSnapshots(const VolumeLayout& layout, bo
   if (has_quorum && layout.recovery_generation == 0)
     return layout.settings.clone.cloned_snapshot_ids;
   std::vector<uint64_t> snapshot_ids;
+  snapshot_ids.reserve(layout.settings.snapshots.records.size());
   for (const SnapshotRecord& snapshot : layout.settings.snapshots.records) {
     snapshot_ids.push_back(snapshot.id);
   }

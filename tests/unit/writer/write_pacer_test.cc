@@ -79,7 +79,7 @@ TEST_F(WritePacerTest, MostlyIdleVolumeNeverWaits) {
 
 TEST_F(WritePacerTest, QueueBeyondFourCommitLatenciesDoesNotWait) {
   RunUnpaced(1ms);
-  EXPECT_LT(CountAdmittedEntries(1ms, 1, 38), 12);
+  EXPECT_LT(CountAdmittedEntries(100ms, 1, 38), 850);  // The paced rate, and one turn.
   EXPECT_EQ(CountAdmittedEntries(1ms, 1, 41), 100);
 }
 
