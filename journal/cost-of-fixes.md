@@ -124,3 +124,14 @@ of 061b0fa, and for at most 8 s in those of 0.1. All runs met the suite's condit
 scripts/install-dependencies.sh bench && scripts/build.sh
 bench/run --walbd SERVER_BINARY --client build/walbd --duration 5 --warmup 1 hosts-p99 hosts-closed depth-1
 ```
+
+## The fixes after release 0.4
+
+`bench/run hosts-closed` on tmpfs, on an idle 32-core AMD EPYC VM, three alternating runs. The first run of the release
+failed the check for an idle machine.
+
+| | ed6bdb55 | 0f4f8376 |
+|---|--:|--:|
+| Thousands of writes/s | 148, 169, 169 | 165, 175, 177 |
+| Write p99, ms | 6.1, 6.0, 5.6 | 5.9, 5.6, 5.5 |
+| Node µs a replica write | 32.5, 28.8, 29.2 | 29.7, 28.0, 28.3 |

@@ -15,3 +15,5 @@ the volume had blocks from before and after the operation, and the plan did not 
 which is lost before the replay ends, is still not recognized. That needs the last rollback's position in the layout.
 
 **Test.** `test_replica_without_a_quorum_keeps_the_layout_of_its_partial_import` in `tests/cluster/test_snapshot_recovery.py`.
+
+**A lead, by reading.** `ConfirmLayout`, a manual move, a deletion and the creation of a snapshot send layouts without `SelectLayoutRecipients`. It was not checked whether they do so without a quorum.

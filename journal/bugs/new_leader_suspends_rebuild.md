@@ -13,3 +13,5 @@ Found by a model that tested a fleet.
 **Cost.** One write to etcd for each survey while a timeout runs. An entry that a restore of etcd brings back can start a replacement early, which loses no data. The deficits of flapping nodes still start again with a new leader.
 
 **Test.** `ControllerTest.NewLeaderContinuesARebuildAtOnce` and `SuccessiveLeadersContinueTheTimeoutOfADownNode`.
+
+**Seen once.** A node that returns and stops again while no controller runs continues its earlier outage, so it was replaced after 7.6 s of a 20 s timeout.

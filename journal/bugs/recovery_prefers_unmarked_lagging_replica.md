@@ -14,4 +14,6 @@ has received the gateway's attach request is marked, so the absence of the mark 
 **Fix.** A marked replica reports the lacking entry's position, the epoch that replaced it, and whether its log has writes since. Only a log that reaches that position
 and ends before that epoch outranks it, and only if it has no such writes. Otherwise the highest log is proposed, and `--from` chooses another.
 
+**Leads, by reading.** An unacknowledged write or a snapshot's marker also counts as a write since. Two former members are ranked without the present members' reports.
+
 **Test.** `tests/reproductions/history/recovery_prefers_unmarked_lagging_replica.py`, which now must pass. `DivergenceTest.R9WitnessOfAnEarlierProcess…` has the opposite case.

@@ -27,13 +27,15 @@ def test_authentication_is_enabled_before_the_gateways_users_are_created(cluster
     shutil.rmtree(cluster.directory / "etcd0" / "data")
     log_size = len(cluster.read_log("etcd0"))
     cluster.start("etcd0")
+    # etcd also logs each slow request, and that for a certificate's key has the gateway's name.
+    role_creation = '"role-name":"gateway:gateway0'
 
     def read_complete_log():
         log = cluster.read_log("etcd0")[log_size:].lower()
-        return log if "enabled authentication" in log and "gateway:gateway0" in log else None
+        return log if "enabled authentication" in log and role_creation in log else None
 
     log = cluster.wait_until(read_complete_log, "the controller has applied the policy")
-    assert log.index("enabled authentication") < log.index("gateway:gateway0")
+    assert log.index("enabled authentication") < log.index(role_creation)
 
 
 def test_node_enables_authentication_after_a_loss_without_a_controller(cluster):
