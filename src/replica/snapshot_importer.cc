@@ -190,7 +190,7 @@ Task<bool> SnapshotImporter::MustWaitFor(Member peer, ErrorCode code) {
 }
 
 Task<> SnapshotImporter::AddMissingSnapshots() {
-  const auto is_missing = [this](const SnapshotRecord& snapshot, const SnapshotList& own_list) {
+  const auto is_missing = [](const SnapshotRecord& snapshot, const SnapshotList& own_list) {
     return !snapshot.IsCreating() && !IsListed(own_list, snapshot.id);
   };
   for (const Member& peer : core_.GetPeers()) {
