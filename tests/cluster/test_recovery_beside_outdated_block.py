@@ -38,6 +38,10 @@ def test_outdated_block_does_not_refuse_the_recovery(cluster, create_volume, dir
     cluster.wait_until(lambda: "force-recover" in cluster.run("volume", "info", volume.name,
                                                               check=False).stdout,
                        "the volume needs a forced recovery")
+    # A learner that is added while the command runs outdates its plan.
+    cluster.wait_until(lambda: [replica["condition"] for replica in
+                                volume.get_info()["replicas"][3:]] == ["resyncing"],
+                       "the controller has added a learner")
     cluster.run("volume", "force-recover", volume.name, "--yes", "--client-stopped")
     cluster.start("gateway0")
     with connect(volume.get_uri()) as handle:
