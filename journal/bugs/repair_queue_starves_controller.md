@@ -13,6 +13,6 @@ Found by a model that tested a fleet of 600 nodes.
 **Cost.** With 24,000 queued repairs, a free slot stays unused for up to 30 ms instead of 5.
 
 **At full size.** One run with 600 nodes, at a load average of 90 on 32 cores, replaced 1,902 replicas in 70 s, and the controller kept the lead with 53% of a core. The first
-reproduction requires 3,000, so it still failed there.
+reproduction requires 3,000, so it failed there. On the idle machine, one run replaced 11,025 replicas in 70 s, and passed.
 
 **Test.** `ControllerTest.PassOverRepairsWithBusyTargetsHasBoundedWork`.
