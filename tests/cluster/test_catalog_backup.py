@@ -160,7 +160,7 @@ def test_vm_reconnects_while_the_catalog_is_unconfirmed(cluster, hosts, director
                     ("catalog", "backup", directory / "catalog.backup")]:
         assert "unconfirmed" in cluster.run(*command, check=False).stderr, command
     cluster.start(absent_node)
-    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+    cluster.wait_until_catalog_is_confirmed()
 
 
 @on_vhost_user
@@ -178,7 +178,7 @@ def test_saved_vm_is_restored_only_once_the_catalog_is_confirmed(cluster, hosts,
     assert "or the catalog is unconfirmed" in cluster.read_log("gateway1")
 
     cluster.start(absent_node)
-    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+    cluster.wait_until_catalog_is_confirmed()
     assert hosts.restore_vm(state, "gateway1").read(0) == "a"
 
 
@@ -201,7 +201,7 @@ def test_gateway_alone_notices_a_restore(cluster, create_volume, directory):
                         for gateway in ("gateway0", "gateway1")]:
             assert isinstance(attempt.exception(), nbd.Error), attempt.result()
     cluster.start(*witnesses)
-    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+    cluster.wait_until_catalog_is_confirmed()
     assert read_character(volume) == b"b"
 
 

@@ -48,6 +48,7 @@ def test_node_enables_authentication_after_a_loss_without_a_controller(cluster):
         "etcd refuses the gateway's write")
     assert is_admitted_by_etcd(cluster, "gateway0")
     cluster.start("controller0")
+    cluster.wait_until_catalog_is_confirmed()
     cluster.run("volume", "create", "new-volume", "--size", "1M")
 
 

@@ -174,6 +174,10 @@ class Cluster:
     def get_status(self) -> Json:
         return json.loads(self.run("status", "--json").stdout)
 
+    def wait_until_catalog_is_confirmed(self) -> None:
+        self.wait_until(lambda: self.get_status()["catalog"]["confirmed"],
+                        "the catalog is confirmed")
+
     def get_store_status(self, node: str) -> Json:
         nodes = json.loads(self.run("node", "list", "--json").stdout)
         return next(entry for entry in nodes if entry["name"] == node)["stores"][0]

@@ -24,13 +24,19 @@ def wait_until(get_result: Callable[[], Result | None], description: str,
     return result
 
 
+def describe_result(result: subprocess.CompletedProcess[str]) -> str:
+    """Puts stderr into the first line, which is all that a summary of failures shows."""
+    command = " ".join(" ".join(map(str, result.args)).split())
+    return (f"{command} exited with {result.returncode}: {' '.join(result.stderr.split())}\n"
+            f"{result.stdout or ''}")
+
+
 def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end. With `check`, a nonzero exit code fails the test."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
                             errors="replace", timeout=TIMEOUT_SECONDS)
-    assert not check or result.returncode == 0, (
-        f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    assert not check or result.returncode == 0, describe_result(result)
     return result
 
 
@@ -80,4 +86,4 @@ class DetachedProcess:
 
 
 def assert_fails(result: subprocess.CompletedProcess[str], expected_text: str) -> None:
-    assert result.returncode != 0 and expected_text in result.stderr, result
+    assert result.returncode != 0 and expected_text in result.stderr, describe_result(result)
