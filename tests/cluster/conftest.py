@@ -126,6 +126,7 @@ def cluster_options(request):
 def cluster(new_cluster, cluster_options):
     new_cluster.configure(**cluster_options)
     new_cluster.start_all()
+    new_cluster.wait_until_epoch_has_all_nodes()
     return new_cluster
 
 

@@ -56,6 +56,7 @@ def start_confined_cluster(cluster: Cluster, nbd_tcp: bool = False) -> Cluster:
     cluster.configure(gateways=2, nbd_tcp=nbd_tcp)
     issue_confined_gateways(cluster)
     cluster.start(*cluster.list_processes())
+    cluster.wait_until_epoch_has_all_nodes()
     return cluster
 
 

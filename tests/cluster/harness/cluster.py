@@ -174,6 +174,16 @@ class Cluster:
     def get_status(self) -> Json:
         return json.loads(self.run("status", "--json").stdout)
 
+    def wait_until_epoch_has_all_nodes(self) -> None:
+        """Before that, no controller could confirm the catalog after a loss of etcd's data."""
+        def read_node_counts() -> list[int]:
+            return [int(field, 16) for path in self.directory.glob("gateway0/catalog-epoch-*0")
+                    for field in path.read_text().split()[3:4]]
+
+        node_count = sum(name.startswith("node") for name in self.list_processes())
+        self.wait_until(lambda: read_node_counts() == [node_count],
+                        f"gateway0 has saved a catalog epoch with {node_count} nodes", 0.01)
+
     def wait_until_catalog_is_confirmed(self) -> None:
         self.wait_until(lambda: self.get_status()["catalog"]["confirmed"],
                         "the catalog is confirmed")
