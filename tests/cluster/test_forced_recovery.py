@@ -1,10 +1,17 @@
 """`volume force-recover` continues from a complete copy, and never from a half-copied one."""
 
+import os
+import pty
+import subprocess
+
 import pytest
 
 from harness.cluster import MIB, NODES
 from harness.disks import copy_store
+from harness.processes import TIMEOUT_SECONDS
 from harness.volume import connect
+from test_conflicting_layouts import commit_learner
+from test_images import start_command
 
 # Twice the journal, so a replica that misses one pass over the volume needs a resync.
 VOLUME_SIZE = 32 * MIB
@@ -94,3 +101,34 @@ def test_discarded_replica_is_readmitted_if_no_member_is_complete(cluster, creat
     assert f"its replica on {discarded}" in recovery.stdout
     assert "no longer a member" in recovery.stdout
     assert_filled_with(volume, b"a")
+
+
+@pytest.mark.cluster_options(nodes=5)
+@pytest.mark.parametrize("change", ["learner", "survivor"])
+def test_outdated_plan_is_replaced_only_for_the_same_survivor(cluster, create_volume, resources,
+                                                              change):
+    volume = create_volume(size=MIB)
+    fill_volume(volume, b"a")
+    volume.wait_until_healthy()
+    survivor, *others = (replica["node"] for replica in volume.get_info()["replicas"])
+    spare_node = min({f"node{index}" for index in range(5)} - {survivor, *others})
+    spare_store = cluster.get_store_status(spare_node)
+    cluster.stop("controller0", *others)
+    keyboard, terminal = (resources.enter_context(os.fdopen(descriptor, "wb", buffering=0))
+                          for descriptor in pty.openpty())
+    with start_command(cluster, "volume", "force-recover", volume.name, "--client-stopped",
+                       stdin=terminal, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as command:
+        assert b"Really" in os.read(command.stderr.fileno(), 4096)
+        if change == "learner":
+            commit_learner(cluster, volume, 1, spare_store)
+        else:
+            cluster.stop(survivor)
+            cluster.start(others[0])
+        keyboard.write(b"y\ny\n")
+        _, errors = command.communicate(timeout=TIMEOUT_SECONDS)
+    if change == "learner":
+        assert command.returncode == 0 and b"Really" in errors, errors
+        cluster.start("controller0")
+        assert_filled_with(volume, b"a")
+    else:
+        assert command.returncode == 1 and b"run force-recover again" in errors, errors

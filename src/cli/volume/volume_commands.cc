@@ -230,21 +230,41 @@ Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
                    arguments.name);
 }
 
-Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<RecoveryPlan> plan =
-      client.Run(PlanForcedRecoveryFrom, arguments.name, arguments.recovery_source);
-  if (!plan) return std::unexpected(plan.error());
-  fmt::print("{}\n", plan->description);
+Result<VolumeLayout> ConfirmAndRecover(ClusterClient& client, const VolumeArguments& arguments,
+                                       const RecoveryPlan& plan) {
+  fmt::print("{}\n", plan.description);
   std::fflush(stdout);
   RecoveryOptions options{.is_client_stopped = arguments.is_client_stopped};
-  if (Status stopped = CheckClientIsStopped(*plan, options); !stopped) return stopped;
-  Status status = Confirm(arguments.is_confirmed,
-                          fmt::format("recover volume '{}' with this loss", arguments.name));
-  if (!status) return status;
+  Status status = CheckClientIsStopped(plan, options);
+  if (status) {
+    status = Confirm(arguments.is_confirmed,
+                     fmt::format("recover volume '{}' with this loss", arguments.name));
+  }
+  if (!status) return std::unexpected(status.error());
   options.unix_time = std::chrono::floor<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());
-  return PrintChangedLayout(client.Execute(ForceRecoveryOperation{*plan, options}),
-                            "Started recovery of");
+  return client.Execute(ForceRecoveryOperation{plan, options});
+}
+
+// A controller may add a learner at any time, which outdates a plan. A new plan is printed and
+// confirmed like the first. One with another survivor could lose more, so it ends the command.
+Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) {
+  constexpr int kMaxPlanCount = 5;
+  Result<VolumeLayout> layout;
+  std::optional<uint64_t> survivor_id;
+  for (int index = 0; index < kMaxPlanCount; ++index) {
+    const Result<RecoveryPlan> plan =
+        client.Run(PlanForcedRecoveryFrom, arguments.name, arguments.recovery_source);
+    if (!plan) return std::unexpected(plan.error());
+    if (survivor_id) {
+      if (*survivor_id != plan->survivor.replica_id) break;
+      fmt::print(stderr, "note: volume '{}' has changed, so it has a new plan\n", arguments.name);
+    }
+    survivor_id = plan->survivor.replica_id;
+    layout = ConfirmAndRecover(client, arguments, *plan);
+    if (layout || layout.error().code != ErrorCode::kConflict) break;
+  }
+  return PrintChangedLayout(layout, "Started recovery of");
 }
 
 Status RunDiscardKept(ClusterClient& client, const VolumeArguments& arguments) {
