@@ -46,10 +46,12 @@ def find_mount(path: Path) -> Mount | None:
     return next((mount for mount in reversed(list_mounts()) if mount.path == path), None)
 
 
-def is_bind_mounted(device: str) -> bool:
+def is_bind_mounted(device: str, ignores_read_only: bool = False) -> bool:
     """Returns whether the node of `device` is the source of a bind mount."""
     lines = Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
-    return any(line.split(" ")[3] == f"/{Path(device).name}" for line in lines)
+    return any(root == f"/{Path(device).name}"
+               and not (ignores_read_only and options.startswith("ro"))
+               for root, _, options in (line.split(" ")[3:6] for line in lines))
 
 
 def format_if_blank(device: str, file_system_type: str) -> None:

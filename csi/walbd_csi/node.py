@@ -10,8 +10,8 @@ from grpc import StatusCode
 from .common import (FILE_SYSTEM_TYPES, CsiError, Json, VolumeLocks, ignore_errors, require_fields,
                      require_name)
 from .devices import SECTOR_SIZE, Devices, hold_device
-from .file_systems import (Mount, find_mount, format_if_blank, grow_file_system, mount_device,
-                           run_program, unmount)
+from .file_systems import (Mount, find_mount, format_if_blank, grow_file_system, is_bind_mounted,
+                           mount_device, run_program, unmount)
 from .messages import BYTES_UNIT, INODES_UNIT, Message, NodeFeature
 from .stacked_devices import (create_overlay, ensure_guard, get_overlay_path, grow_guards,
                               remove_overlay, remove_stacked_devices)
@@ -54,6 +54,13 @@ def publish_raw_device(mapping: Json, target: Path, is_read_only: bool) -> None:
     source = guard if is_read_only and not mapping["read_only"] else mapping["device"]
     if find_mount(target) and target.stat().st_rdev == os.stat(source).st_rdev:
         return
+    # The guard has its own page cache, which no write to the device invalidates.
+    if (is_bind_mounted(mapping["device"], ignores_read_only=True) if source == guard
+            else is_bind_mounted(guard)):
+        raise CsiError(StatusCode.FAILED_PRECONDITION,
+                       f"raw volume {mapping['name']} is published on this node with readonly="
+                       f"{str(not is_read_only).lower()}, and a read-only target would not see the "
+                       "writes to a writable one; give all its pods the same readOnly")
     unmount(target)
     target.touch()
     run_program("mount", "--bind", source, target)

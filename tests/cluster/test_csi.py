@@ -173,10 +173,6 @@ def test_every_confirmed_snapshot_can_be_restored(cluster, csi):
         "FAILED_PRECONDITION")
 
 
-class StaleReadError(AssertionError):
-    pass
-
-
 class KubernetesNode:
     """The node service in a guest, and the calls of a kubelet."""
 
@@ -271,21 +267,33 @@ def test_stalled_probe_does_not_prevent_unstaging(kubernetes_node):
     assert "raw" not in node.host.run("walbd volume list-mapped")
 
 
-@pytest.mark.xfail(raises=StaleReadError, strict=True,
-                   reason="journal/bugs/read_only_publication_reads_stale_cache.md")
-def test_read_only_publication_reads_the_writes_of_another_pod(kubernetes_node):
+def test_raw_volume_has_no_read_only_target_beside_a_writable_one(kubernetes_node):
+    def publish(pod, is_read_only):
+        node.service.call_twice("NodePublishVolume", target_path=f"/pods/{pod}",
+                                readonly=is_read_only, **fields)
+
+    def get_failure(pod, is_read_only):
+        return node.service.get_failure("NodePublishVolume", target_path=f"/pods/{pod}",
+                                        readonly=is_read_only, **fields)
+
+    def unpublish(*pods):
+        for pod in pods:
+            node.service.call("NodeUnpublishVolume", volume_id="raw", path=f"/pods/{pod}")
+
     node = kubernetes_node
+    fields = {"volume_id": "raw", "staging_target_path": "/staged/raw", "volume_capability": BLOCK}
     node.controller.create_volume("raw", MIB, BLOCK)
     node.attach_volume("raw", BLOCK)
-    node.service.call("NodePublishVolume", volume_id="raw", staging_target_path="/staged/raw",
-                      target_path="/pods/reader", volume_capability=BLOCK, readonly=True)
-    content = node.host.run("""
-        exec 5</pods/reader
-        head -c 3 /pods/reader >/dev/null
-        echo new | dd of=/pods/raw conv=notrunc,fsync 2>/dev/null
-        head -c 3 /pods/reader""")
-    if content != "new":
-        raise StaleReadError(content)
+    for content in ("old", "new"):
+        publish("writer", is_read_only=False)
+        assert get_failure("reader0", is_read_only=True) == "FAILED_PRECONDITION"
+        node.host.run(f"echo {content} | dd of=/pods/writer conv=notrunc")
+        unpublish("raw", "writer")
+        for pod in ("reader0", "reader1"):
+            publish(pod, is_read_only=True)
+            assert node.host.run(f"head -c 3 /pods/{pod}") == content
+        assert get_failure("writer", is_read_only=False) == "FAILED_PRECONDITION"
+        unpublish("reader0", "reader1")
 
 
 def test_failed_staging_does_not_block_a_later_attachment(kubernetes_node):
