@@ -131,9 +131,12 @@ def test_catalog_is_rebuilt_after_etcd_has_lost_its_data(cluster, create_volume)
 @pytest.mark.cluster_options(store_size="384M")
 def test_old_disk_without_room_for_a_second_copy_heals(cluster, create_volume, directory):
     volume = create_volume(size=200 * MIB)
-    load = volume.start_writes()
+    volume.start_writes(sequential_period=4)
     cluster.wait_until(lambda: cluster.get_statistic("node0", "allocated_bytes") >= volume.size,
                        "the whole volume is allocated")
+    volume.history.stop_loads()
+    load = volume.start_writes()
+    load.wait_for_writes(4 * MIB)
     cluster.stop("node0")
     copy_store(cluster.get_store_path("node0"), directory / "old.img")
     cluster.start("node0")

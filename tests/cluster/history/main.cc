@@ -48,6 +48,10 @@ void AddRecordOptions(CLI::App& command, LoadOptions& options) {
   command.add_option("--connections", options.connection_count)->check(CLI::Range(1, 64));
   command.add_option("--depth", options.queue_depth, "In total")->check(CLI::Range(1, 1024));
   command.add_option("--read-percent", options.workload.read_percent)->check(CLI::Range(0, 100));
+  command
+      .add_option("--sequential-period", options.workload.sequential_period,
+                  "One in this many writes goes to the second half of the volume")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--whole-blocks", options.workload.has_whole_blocks_only,
                    "No sub-block requests");
   command.add_flag("--all-commands", options.workload.has_all_commands,

@@ -21,7 +21,7 @@ Request Workload::ChooseRequest() {
     return request;
   }
   Request request;
-  if (DrawBelow(32) == 0) {
+  if (DrawBelow(options_.sequential_period) == 0) {
     const uint64_t block = half_block_count_ + sequential_block_++ % half_block_count_;
     request = {RequestType::kWrite, block * kSectorsPerBlock, kSectorsPerBlock};
   } else {

@@ -26,6 +26,7 @@ struct Request {
 
 struct WorkloadOptions {
   uint32_t read_percent = 40;
+  uint32_t sequential_period = 32;  // One in this many writes goes to the second half.
   bool has_whole_blocks_only = false;
   // Adds kDiscard, which must leave zeros, kFindHoles, and requests above kMediumRequestSectors.
   bool has_all_commands = false;
