@@ -105,11 +105,16 @@ def resources(directory):
 
 
 @pytest.fixture
-def new_cluster(request, executable, directory, resources):
+def new_cluster(request, executable, directory, file_system, resources):
     """A cluster that is neither configured nor started."""
     cluster = Cluster(executable, directory / "cluster", resources.enter_context(reserve_ports()))
     if request.config.getoption("--shards"):
         cluster.default_node_settings = SHARDED_NODE_SETTINGS
+    # A concurrent build can delay a sync of the disk for longer than a request to etcd may take.
+    if file_system != "tmpfs":
+        cluster.etcd_parent_directory = Path(resources.enter_context(
+            tempfile.TemporaryDirectory(prefix="walbd-test-", dir=PARENT_DIRECTORIES["tmpfs"])))
+        cluster.etcd_parent_directory.chmod(0o711)  # The cluster may run as another user.
     request.node.cluster = cluster
     yield cluster
     cluster.shut_down()

@@ -35,6 +35,8 @@ class Cluster:
         self.process_prefixes: dict[str, list[str]] = {}
         self.command_prefix: list[str] = []
         self.default_node_settings: dict[str, object] = {}
+        # If set, `configure` moves each etcd member's directory there, and leaves a link.
+        self.etcd_parent_directory: Path | None = None
         self._processes: dict[str, DetachedProcess] = {}
         self._log_start_offsets: dict[str, int] = {}
         # Runs `dev down` at the end of its input, which also comes if the test runner is killed.
@@ -56,6 +58,10 @@ class Cluster:
                      *([] if encrypt_local is None else
                        [f"--encrypt-local={str(encrypt_local).lower()}"]),
                      *(["--nbd-tcp"] if nbd_tcp else []))
+        if self.etcd_parent_directory:
+            for path in list(self.directory.glob("etcd[0-9]*")):
+                run_command("mv", path, self.etcd_parent_directory)  # It preserves the owner.
+                path.symlink_to(self.etcd_parent_directory / path.name)
         for index in range(nodes):
             with self.edit_config(f"node{index}") as config:
                 config["node"].update(self.default_node_settings | node_settings)

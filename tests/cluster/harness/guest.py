@@ -233,6 +233,7 @@ class Guest:
         line = b""
         with contextlib.suppress(TimeoutError, ConnectionError):
             line = stream.readline()
-        assert line, (f"no answer from QEMU, whose exit code is {self._process.poll()}:\n"
+        assert line, (f"no answer from QEMU, whose exit code is {self._process.poll()}: "
+                      f"{' '.join(self.read_errors().split())[-1000:]}\n"
                       f"{self.read_console()[-4000:]}")
         return line.decode(errors="replace").rstrip("\r\n")

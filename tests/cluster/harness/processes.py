@@ -42,9 +42,14 @@ def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedP
 
 def start_child(arguments: Iterable[object], stdout: IO[bytes] | None = None,
                 stderr: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
-    """Starts a process that receives SIGTERM if the test runner dies."""
+    """Starts a process that receives SIGTERM if the test runner dies.
+
+    Linux divides busy processors among sessions, and each server has its own. In the runner's
+    session, all guests and clients together would get the share of one server.
+    """
     command = ["setpriv", "--pdeathsig", "TERM", *(str(argument) for argument in arguments)]
-    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr)
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr,
+                            start_new_session=True)
 
 
 def stop_child(child: subprocess.Popen[bytes]) -> int:
