@@ -181,19 +181,24 @@ Task<Result<VolumeLayout>> TryCloseHandover(ClusterAccess cluster, std::string n
   const auto is_decided = [](const VolumeStatus& volume) {
     return !HasQuorum(volume, CanVote) || CheckNoPendingMigration(volume);
   };
-  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, is_decided);
-  if (!volume) co_return std::unexpected(volume.error());
-  const VolumeLayout& layout = volume->record.layout;
-  if (volume->ownership.HasCompletedHandover(layout.settings) && HasQuorum(*volume, CanVote) &&
-      !HasStartedPromisedEpoch(*volume)) {
-    const Status committed = co_await CommitOwnershipRecord(cluster, layout);
-    if (!committed) co_return std::unexpected(committed.error());
+  for (int attempt = 1;; ++attempt) {
+    const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, is_decided);
+    if (!volume) co_return std::unexpected(volume.error());
+    const VolumeLayout& layout = volume->record.layout;
+    if (volume->ownership.HasCompletedHandover(layout.settings) && HasQuorum(*volume, CanVote) &&
+        !HasStartedPromisedEpoch(*volume)) {
+      const Status committed = co_await CommitOwnershipRecord(cluster, layout);
+      if (!committed) co_return std::unexpected(committed.error());
+    }
+    Status closed;  // It fails if another attach has begun since the inspection.
+    const SettingsEditor close = [&closed](const VolumeStatus& current, VolumeSettings& settings) {
+      const Status decided = CheckNoPendingMigration(current);
+      if (decided) closed = CloseHandover(current, settings);
+      return decided ? closed : decided;
+    };
+    Result<VolumeLayout> updated = co_await UpdateSettings(cluster, name, close);
+    if (closed || attempt == kMaxSettlementAttempts) co_return updated;
   }
-  const SettingsEditor close = [](const VolumeStatus& current, VolumeSettings& settings) {
-    const Status decided = CheckNoPendingMigration(current);
-    return decided ? CloseHandover(current, settings) : decided;
-  };
-  co_return co_await UpdateSettings(cluster, name, close);
 }
 
 // A destination's client that has only read has neither a claim nor a record.

@@ -163,6 +163,33 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverNeverEndsTheGrantOfALaterVm) {
   Write(later_vm);
 }
 
+// The destination's exit starts an epoch, which the command meets at each of its steps.
+TEST_P(ConfinedVmTest, EndOfAHandoverWaitsForAnAttachThatBeginsMeanwhile) {
+  scenario.GetControllers().front().Kill();
+  for (int index = 0; index < 64; ++index) {
+    const size_t gateway_index = index % 2 == 0 ? kSecondGateway : kFirstGateway;
+    VirtualMachine& source = StartVm(index % 2 == 0 ? kFirstGateway : kSecondGateway);
+    OpenHandover(gateway_index);
+    VirtualMachine& destination = Migrate(source, gateway_index);
+    StopVm(source);
+    Write(destination);
+    TaskGroup command;
+    Result<VolumeLayout> ended;
+    command.Spawn(AssignResult(EndHandover(GetAccess(), volume.name), ended));
+    scenario.RunFor(50us * (1 << (index % 8)));
+    scenario.GetAdmin().Pause();
+    destination.Exit();
+    scenario.RunFor(100us * (1 << (index / 8)));
+    scenario.GetGateway(gateway_index).Pause();
+    scenario.GetAdmin().Resume();
+    scenario.RunFor(100ms);
+    scenario.GetGateway(gateway_index).Resume();
+    scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+    ASSERT_TRUE(ended) << ended.error().message;
+    WaitUntilReleased(destination);
+  }
+}
+
 // The source exits after the command has decided on a cancellation, and before the replicas know.
 TEST_P(ConfinedVmTest, P7CancellationNeverEndsTheGrantOfAVmThatHasTheVolume) {
   scenario.GetControllers().front().Kill();
