@@ -252,6 +252,7 @@ Task<> SnapshotEditor::RecoverSources(const SnapshotDelta& delta, std::span<Bloc
         blocks.push_back(source.entry);
       } else {
         source = {{block, core_.superblock.GetUnknownChecksum()}};
+        unreadable_blocks_.add(block);
       }
     }
     const Buffer payload = Buffer::Allocate(blocks.size() * kBlockSize);
@@ -326,6 +327,16 @@ bool SnapshotEditor::AdoptExtent(const DeltaPointer& delta, uint32_t extent,
   AddDataExtent(*delta, extent);
   AddEntries(*delta, entries, *extents);
   return true;
+}
+
+std::optional<uint32_t> SnapshotEditor::ExchangeExtent(const DeltaPointer& delta, uint32_t extent,
+                                                       std::span<const PreservedBlock> entries) {
+  const std::vector<uint32_t> spare =
+      state_.reserve.AllocateExtents(core_.region, /*extent_count=*/1, Purpose::kImport);
+  if (spare.empty()) return std::nullopt;
+  if (AdoptExtent(delta, extent, entries, Purpose::kMerge)) return spare.front();
+  freed_extents_.add(spare.front());
+  return std::nullopt;
 }
 
 void SnapshotEditor::AddDataExtent(SnapshotDelta& delta, uint32_t extent) {

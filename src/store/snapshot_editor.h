@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "store/snapshot_state.h"
@@ -46,8 +47,7 @@ class SnapshotEditor {
   void StartImport(uint64_t trusted_seq, const SnapshotList& source_list);
   void MarkComplete(const DeltaPointer& delta);
 
-  // These two need the index of `delta`. They return false, and change nothing, if space is
-  // lacking.
+  // These three need the index of `delta`. They fail, and change nothing, if space is lacking.
 
   // Copies `sources` to the open extent of `delta`. A damaged block keeps its checksum. For
   // Purpose::kMerge it also returns false if a block is unreadable, and otherwise uses ReadRetrier.
@@ -55,6 +55,12 @@ class SnapshotEditor {
   // Makes `extent`, which has the data of `entries`, one of `delta`. Its owner must then drop it.
   bool AdoptExtent(const DeltaPointer& delta, uint32_t extent,
                    std::span<const PreservedBlock> entries, Purpose purpose);
+  // The same, and returns a spare extent in exchange.
+  std::optional<uint32_t> ExchangeExtent(const DeltaPointer& delta, uint32_t extent,
+                                         std::span<const PreservedBlock> entries);
+  // Returns the blocks that CopyBlocks has added as damaged since the last call, because they
+  // stayed unreadable.
+  Roaring TakeUnreadableBlocks() { return std::exchange(unreadable_blocks_, {}); }
 
   // Another delta has adopted `extent`, or else `is_freed`.
   void RemoveExtent(const DeltaPointer& delta, uint32_t extent, bool is_freed);
@@ -94,6 +100,7 @@ class SnapshotEditor {
   Roaring& freed_extents_;
   std::map<DeltaKey, ChangedDelta> changes_;
   std::vector<DeltaKey> removed_keys_;
+  Roaring unreadable_blocks_;
   const MarkerPosition initial_marker_ = state_.last_marker;
   const DeltaKey initial_resync_base_key_ = state_.resync_base_key;
 };

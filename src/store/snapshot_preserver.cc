@@ -25,8 +25,12 @@ constexpr uint64_t kMaxResyncBlocksPerRound = 8192;
 class EntryPreserver {
  public:
   EntryPreserver(StoreCore& core, ReplicaRecord& replica, SnapshotEditor& editor,
-                 Roaring& unmapped_extents)
-      : core_(core), replica_(replica), editor_(editor), unmapped_extents_(unmapped_extents) {}
+                 Roaring& unmapped_extents, ExtentRelocator& relocator)
+      : core_(core),
+        replica_(replica),
+        editor_(editor),
+        unmapped_extents_(unmapped_extents),
+        relocator_(relocator) {}
 
   Task<> PreserveThrough(uint64_t last_seq);
   // Preserves what the first copy requests of a resync overwrite, and marks those requests.
@@ -53,6 +57,7 @@ class EntryPreserver {
   ReplicaRecord& replica_;
   SnapshotEditor& editor_;
   Roaring& unmapped_extents_;
+  ExtentRelocator& relocator_;
   SnapshotState& state_ = *replica_.snapshots;
   WorkPacer& pacer_ = core_.flush_pacer;
   DeltaPointer last_;
@@ -253,6 +258,8 @@ Task<> EntryPreserver::CopyPendingBlocks() {
   const uint64_t block_count = sources.size();
   const bool has_space = co_await editor_.CopyBlocks(target_, std::move(sources),
                                                      SnapshotEditor::Purpose::kPreservation);
+  if (Roaring unreadable = editor_.TakeUnreadableBlocks(); has_space && !unreadable.isEmpty())
+    co_await relocator_.Relocate(editor_, replica_, target_, std::move(unreadable), blocks);
   if (!has_space) {
     // Admission has reserved the space, unless a delta was lost or replaced since.
     core_.loop.CountEvent("store.snapshot_out_of_space");
@@ -297,11 +304,11 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
   // Every entry before a reset has been flushed. Until the flusher reaches the reset, `passed_seq`
   // can still count spilled entries that were truncated.
   if (state.preserved_seq >= replica.reset_seq && state.preserved_seq < last_seq) {
-    EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
+    EntryPreserver preserver(core_, replica, editor, unmapped_extents_, relocator_);
     co_await preserver.PreserveThrough(last_seq);
   }
   if (state.FindResyncDelta() && replica.IsBaseCurrent() && !replica.copy_requests.empty()) {
-    EntryPreserver preserver(core_, replica, editor, unmapped_extents_);
+    EntryPreserver preserver(core_, replica, editor, unmapped_extents_, relocator_);
     co_await preserver.PreserveForCopies();
   }
   state.supplied_blocks.clear();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/checkpointer.h"
+#include "store/extent_relocator.h"
 #include "store/store_core.h"
 
 namespace walbd {
@@ -44,6 +45,7 @@ class SnapshotPreserver {
   RoundResult result_;
   Roaring unmapped_extents_;  // Deltas have adopted them, and have their checksums.
   Roaring freed_extents_;
+  ExtentRelocator relocator_{core_, result_.checkpoint.checksum_updates, unmapped_extents_};
 };
 
 }  // namespace walbd

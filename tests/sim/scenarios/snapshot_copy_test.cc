@@ -234,6 +234,28 @@ TEST_P(SnapshotCopyTest, P9ReadErrorsOnEveryReplicaDuringAnOverwriteLoseNothing)
   }
 }
 
+TEST_P(SnapshotCopyTest, P9ReadErrorsThatOutlastTheFlushersWaitLoseNothing) {
+  SnapshotScenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, kPreservedBlock);
+  const uint64_t neighbor_write_id = scenario.WriteBlock(client, kPreservedBlock + 1);
+  Snapshot& snapshot = scenario.Create();
+  scenario.RunFor(1s);
+  for (const size_t index : {kA, kB, kC}) FailVersionReads(scenario, index, write_id);
+  const uint64_t later_write_id = scenario.WriteBlock(client, kPreservedBlock);
+  scenario.RunFor(60s);
+  for (const size_t index : {kA, kB, kC})
+    EXPECT_EQ(scenario.FetchStatistics(index).journal_unflushed_bytes, 0U);
+  if (GetParam() % 2 == 1) scenario.CutAllPower();
+  for (const size_t index : {kA, kB, kC}) scenario.GetNode(index).GetDisk().CancelFailures();
+  scenario.StartNodes({kA, kB, kC});
+  scenario.RunFor(20s);
+  for (const size_t index : {kA, kB, kC}) EXPECT_TRUE(scenario.Read(snapshot, index));
+  EXPECT_EQ(scenario.ReadBlock(client, kPreservedBlock), later_write_id);
+  EXPECT_EQ(scenario.ReadBlock(client, kPreservedBlock + 1), neighbor_write_id);
+  CheckHealthBecomesOk(scenario);
+}
+
 TEST(SnapshotReplayTest, P9ReplayOfMoreMarkersThanAReplicaStoresSkipsNone) {
   SnapshotScenario scenario(1, {.node = {.journal_size = 128 * kMiB}});
   Client& client = scenario.Attach(kFirstGateway);
