@@ -54,13 +54,21 @@ Batch& Journal::AddRecoveredBatch(const BatchDescriptor& descriptor, uint32_t ch
                                      .entry_count = entry_count});
 }
 
-Task<> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_damage) {
+Task<Status> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_damage) {
   boot_count_ = boot_count;
   // A store that loses its very first batch has no replica, so it casts no vote.
   if (state.is_next_sector_stamped || state.position == 0) head_stamp_ = HeadStamp::kKnown;
   // After damage, the flusher may be waiting for the boot record.
   may_fill_unstamped_ring_ = !superblock_.shard || has_damage;
   const RingRegion ring = superblock_.GetJournal();
+  if (const uint64_t size = state.position % device_.GetPhysicalSectorSize(); size > 0) {
+    sector_prefix_ = co_await device_.ReadRingOrZero(ring, state.position - size, size);
+    if (tail_ < state.position && device_.HasUnreadableBlock(ring, state.position - size, size)) {
+      co_return MakeError(ErrorCode::kIo,
+                          "the journal's last sector, before position {}, has become unreadable",
+                          state.position);
+    }
+  }
   needs_stamping_ = has_damage || !state.is_next_sector_stamped;
   if (state.position == 0 && !has_damage && header_.GetFormatVersion() >= kFeatureFormatVersion) {
     // Only a format stamps the last sector before the journal has a batch.
@@ -71,8 +79,7 @@ Task<> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_d
   // The boot record's batch fills the rest of its block.
   if (!needs_stamping_ && state.position < state.stamping_end_position)
     stamper_.Start(RoundUp(state.position, kBlockSize), state.stamping_end_position);
-  if (const uint64_t size = state.position % device_.GetPhysicalSectorSize(); size > 0)
-    sector_prefix_ = co_await device_.ReadRingOrZero(ring, state.position - size, size);
+  co_return Status();
 }
 
 void Journal::Touch(Batch& batch, ReplicaRecord& replica) {

@@ -73,8 +73,9 @@ class Journal {
                            uint32_t entry_count);
   static void Touch(Batch& batch, ReplicaRecord& replica);
   // Precedes the first record, which is a boot record. `state` is the end of the recovered journal.
-  // If `has_damage`, the free sectors get new stamps.
-  Task<> StartWriting(JournalState state, uint64_t boot_count, bool has_damage);
+  // If `has_damage`, the free sectors get new stamps. Fails if the first write shares a sector with
+  // a recovered batch, and cannot read it again.
+  Task<Status> StartWriting(JournalState state, uint64_t boot_count, bool has_damage);
 
   // The caller adds the result to the replica and then calls TouchOpenBatch.
   StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);

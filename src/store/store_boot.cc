@@ -163,7 +163,9 @@ Task<Status> DiskStore::Boot() {
       AddLog(*record);
     }
   }
-  co_await core_.journal.StartWriting(state, boot_count_, damage != JournalDamage::kNone);
+  const Status started =
+      co_await core_.journal.StartWriting(state, boot_count_, damage != JournalDamage::kNone);
+  if (!started) co_return started;
   // The boot record may need the flusher to free space, unless it replaces a lost header. Before
   // format version 4, an earlier checkpoint could hide that loss from the next recovery.
   const bool delays_flusher = recovered->shard.damage == JournalDamage::kDurableBatch;

@@ -266,6 +266,40 @@ TEST_P(JournalStampTest, StoreMovesToADeviceWithOtherSectors) {
   }
 }
 
+// Each read of the last block fails from some read on, until the next start.
+TEST(JournalSectorTest, ReadErrorAfterAMoveToLargerSectorsOverwritesNoBatch) {
+  size_t refusal_count = 0;
+  for (int intact_read_count = 1; intact_read_count <= 3; ++intact_read_count) {
+    StoreHarness harness({.physical_sector_size = kMinSectorSize});
+    ReplicaLog& log = harness.CreateReplica(1, 1024);
+    uint64_t seq = 0;
+    do {
+      seq = harness.Append(log, MakeWrite({0, 1}, 10));
+      harness.WaitUntilDurable(log);
+    } while (harness.store->GetProgress().durable_position % kBlockSize == 0);
+    const uint64_t block_offset = RoundDown(
+        harness.superblock.GetJournal().offset + harness.store->GetProgress().durable_position,
+        kBlockSize);
+    harness.Kill();
+    sim::DiskOptions& options = harness.disk.GetOptions();
+    options.physical_sector_size = kBlockSize;
+    int read_count = 0;
+    options.get_extra_delay = [&](sim::DiskOperation operation, uint64_t offset, uint64_t size) {
+      if (operation == sim::DiskOperation::kRead && block_offset - offset < size &&
+          read_count++ == intact_read_count)
+        harness.disk.FailNextReads(block_offset, UINT32_MAX);
+      return Duration::zero();
+    };
+    refusal_count += harness.Open() ? 0 : 1;
+    options.get_extra_delay = nullptr;
+    harness.disk.CancelFailures();
+    harness.Restart();
+    EXPECT_FALSE(harness.GetReplica(1).IsSuspect());
+    EXPECT_EQ(harness.GetReplica(1).GetLastPosition().seq, seq);
+  }
+  EXPECT_GT(refusal_count, 0U);
+}
+
 // A store whose journal has only batches of format version 3.
 class JournalSwitchTest : public JournalStampTest {
  protected:
