@@ -85,7 +85,20 @@ void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
 
 void LogWindow::CompleteWrite(Slot& slot) {
   ++completed_write_count_;
-  if (slot.done) std::exchange(slot.done, nullptr)(Status());
+  if (!slot.done) return;
+  if (held_callbacks_) return held_callbacks_->push_back(std::exchange(slot.done, nullptr));
+  std::exchange(slot.done, nullptr)(Status());
+}
+
+void LogWindow::SetCallbacksHeld(bool is_held) {
+  if (is_held == held_callbacks_.has_value()) return;
+  if (is_held) {
+    held_callbacks_.emplace();
+    return;
+  }
+  std::vector<Callback<Status>> callbacks = std::move(*held_callbacks_);
+  held_callbacks_.reset();
+  for (Callback<Status>& callback : callbacks) callback(Status());
 }
 
 void LogWindow::TrimThrough(uint64_t seq) {

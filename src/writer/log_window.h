@@ -67,6 +67,8 @@ class LogWindow {
   void NumberInternalEntry(LogEntry entry, Callback<Status> done, uint64_t epoch, TimePoint now);
   // Runs the callbacks of the entries up to `seq`.
   void CompleteThrough(uint64_t seq, TimePoint now);
+  // While `is_held`, the callbacks of completed entries wait. They run when it is cleared.
+  void SetCallbacksHeld(bool is_held);
   // Drops the completed entries up to `seq`.
   void TrimThrough(uint64_t seq);
   // Returns how many of the entries that wait for a quorum are in a log that has `epochs` and ends
@@ -131,6 +133,7 @@ class LogWindow {
   // The entries that complete with the epoch start. Another adopted log may lack them.
   std::vector<Slot> adopted_slots_;
   std::vector<Epoch> epochs_;  // From the last one whose start has completed.
+  std::optional<std::vector<Callback<Status>>> held_callbacks_;
   uint64_t completed_write_count_ = 0;
   uint64_t first_seq_ = 1;
   uint64_t completed_seq_ = 0;

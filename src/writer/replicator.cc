@@ -259,6 +259,15 @@ void Replicator::AdvanceCommit() {
   }
   const uint64_t quorum_seq =
       layout_.GetQuorumValue([this](size_t index) { return members_[index]->GetCountedSeq(); });
+  // A write-only member helps to commit the writes that an epoch adopts or resends. They are
+  // acknowledged only once a quorum can read them.
+  const uint64_t readable_seq =
+      std::ranges::none_of(members_, &MemberSession::IsWriteOnly)
+          ? quorum_seq
+          : layout_.GetQuorumValue([this](size_t index) {
+              return members_[index]->IsWriteOnly() ? 0 : members_[index]->GetCountedSeq();
+            });
+  window_.SetCallbacksHeld(readable_seq < std::max(quorum_seq, window_.GetCompletedSeq()));
   // The window starts at the epoch-start entry, so this also excludes entries of earlier epochs.
   if (quorum_seq <= window_.GetCompletedSeq()) return;
   marks_.commit_seq = quorum_seq;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/member_requests.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -166,6 +167,29 @@ TEST_P(WriteOnlyVoterTest, WriteWaitsForASecondReadableCopy) {
   scenario.RunFor(30s);
   EXPECT_FALSE(client.workload.IsIdle());
   GetMemberNode(0).GetDisk().GetOptions().read_error_probability = 0;
+  scenario.WaitUntilIdle(client);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(WriteOnlyVoterTest, WriteInFlightAtTheSecondFailureWaitsAcrossAnEpoch) {
+  scenario.GetControllers().front().Kill();
+  scenario.RunFor(20s);
+  GetMemberNode(1).Pause();
+  const uint64_t write_id = scenario.BeginWrite(client, 0);
+  scenario.RunFor(100ms);
+  GetMemberNode(1).Kill();
+  VolumeRecord record = FetchStatus().record;
+  record.layout.AdvanceMembership();
+  const Result<VolumeRecord> committed =
+      scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record));
+  ASSERT_TRUE(committed);
+  const uint64_t attach_count = scenario.GetEventCount("writer.reattach");
+  ASSERT_TRUE(scenario.CallStore(members[2].store,
+                                 SetLayoutRequest{members[2].replica_id, committed->layout}));
+  scenario.RunFor(30s);
+  ASSERT_GT(scenario.GetEventCount("writer.reattach"), attach_count);
+  EXPECT_FALSE(client.workload.IsIdle());
+  scenario.GetControllers().front().Start();
   scenario.WaitUntilIdle(client);
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
