@@ -20,6 +20,7 @@
 #include "gateway/vhost_user/socket_directory.h"
 #include "gateway/vm_registry.h"
 #include "gateway/witness_file.h"
+#include "gateway/witness_presenter.h"
 #include "io/address.h"
 #include "io/loop_scheduler.h"
 #include "io/system_error.h"
@@ -144,6 +145,7 @@ class ThreadedGateway final : public Gateway {
     router_->SetCatalogGate(catalog_gate_.emplace(store, store_client_.emplace(loop, *cluster_id),
                                                   options.name, LoadCatalogEpoch(epoch_path),
                                                   std::bind_front(SaveCatalogEpoch, epoch_path)));
+    witness_presenter_.emplace(store, *store_client_, options.name);
 
     nbd_server_.emplace(loop, *registry_);
     for (const std::string& address : options.nbd_addresses) {
@@ -229,6 +231,7 @@ class ThreadedGateway final : public Gateway {
   void StopAccepting() {
     stall_monitor_.reset();
     report_task_.CancelAll();
+    witness_presenter_.reset();
     relay_server_.reset();
     nbd_server_.reset();
     vhost_user_sockets_.reset();
@@ -303,6 +306,8 @@ class ThreadedGateway final : public Gateway {
     while (true) {
       PublishRecord();
       if (!witness_file_->StorePendingWitnesses()) loop.CountEvent("gateway.witness_file_outdated");
+      for (auto& [volume_id, witness] : witness_file_->TakeChangedWitnesses())
+        witness_presenter_->SetWitness(volume_id, std::move(witness));
       co_await Sleep(loop, kVmReportInterval);
     }
   }
@@ -357,6 +362,7 @@ class ThreadedGateway final : public Gateway {
   std::unique_ptr<LoopScheduler> scheduler_;
   std::optional<StoreClient> store_client_;
   std::optional<CatalogGate> catalog_gate_;
+  std::optional<WitnessPresenter> witness_presenter_;
   std::optional<ExportRouter> router_;
   std::optional<VmRegistry> registry_;
   std::optional<relay::Server> relay_server_;

@@ -36,6 +36,9 @@ struct WitnessFile::Record {
     return ComputeCrc32c({reinterpret_cast<const uint8_t*>(this), offsetof(Record, checksum)});
   }
   bool IsValid() const { return checksum == ComputeChecksum() && commit_count <= commits.size(); }
+  CommitWitness GetWitness() const {
+    return {generation, {commits.begin(), commits.begin() + commit_count}};
+  }
 };
 
 struct WitnessFile::SlotState {
@@ -72,14 +75,12 @@ class WitnessFile::MappedSlot final : public Slot {
   MappedSlot& operator=(const MappedSlot&) = delete;
   ~MappedSlot() override {
     const std::scoped_lock lock(file_.mutex_);
-    --state_.user_count;
+    if (--state_.user_count == 0) file_.changed_witnesses_[state_.newest.volume_id] = Read();
   }
 
   CommitWitness Read() override {
     const std::scoped_lock lock(state_.mutex);
-    const Record& record = state_.newest;
-    return {record.generation,
-            {record.commits.begin(), record.commits.begin() + record.commit_count}};
+    return state_.newest.GetWitness();
   }
 
   void Write(const CommitWitness& witness) override {
@@ -137,6 +138,8 @@ void WitnessFile::LoadSegments() {
     }
   }
   std::ranges::reverse(empty_slots_);
+  for (const auto& [volume_id, slot] : slots_by_volume_id_)
+    changed_witnesses_[volume_id] = slot->newest.GetWitness();
 }
 
 void WitnessFile::AddSegment() {
@@ -187,6 +190,11 @@ Status WitnessFile::StorePendingWitnesses() {
   return status;
 }
 
+std::map<uint64_t, CommitWitness> WitnessFile::TakeChangedWitnesses() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(changed_witnesses_, {});
+}
+
 WitnessFile::SlotState& WitnessFile::TakeSlot() {
   if (empty_slots_.empty() && segments_.size() * kSegmentSlotCount >= kRetainedSlotCount) {
     SlotState* oldest = nullptr;
@@ -224,6 +232,7 @@ std::unique_ptr<WitnessStorage::Slot> WitnessFile::OpenSlot(uint64_t volume_id) 
   SlotState& slot = *slots_by_volume_id_[volume_id];
   const std::scoped_lock slot_lock(slot.mutex);
   ++slot.user_count;
+  changed_witnesses_[volume_id] = {};
   slot.newest.open_number = slot.open_number = ++open_count_;
   return std::make_unique<MappedSlot>(*this, slot);
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -34,6 +35,9 @@ class WitnessFile final : public WitnessStorage {
   // Stores the witnesses that are only in memory, and logs when that starts or stops failing. It is
   // thread-safe.
   Status StorePendingWitnesses();
+  // Returns, by volume id, the witnesses of the slots that were loaded, opened or released since
+  // the last call. That of a slot in use is empty. It is thread-safe.
+  std::map<uint64_t, CommitWitness> TakeChangedWitnesses();
 
  private:
   struct Record;
@@ -51,6 +55,7 @@ class WitnessFile final : public WitnessStorage {
   std::vector<std::unique_ptr<Segment>> segments_;
   std::vector<SlotState*> empty_slots_;  // The last is taken first.
   absl::flat_hash_map<uint64_t, SlotState*> slots_by_volume_id_;
+  std::map<uint64_t, CommitWitness> changed_witnesses_;
   uint64_t open_count_ = 0;
   bool is_failing_ = false;
   bool has_evicted_ = false;

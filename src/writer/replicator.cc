@@ -65,6 +65,8 @@ void Replicator::Close() {
         std::min(final_marks.released_seq,
                  std::max(member->GetCountedSeq(), member->GetProgress().stable_seq));
   }
+  if (attacher_.GetPhase() == Phase::kActive)
+    witness_.OnSessionEnding({attacher_.GetEpoch().epoch, marks_.commit_seq});
   for (const auto& member : members_) member->Detach(final_marks);
   attacher_.Close();
   if (options_.retention_account != nullptr) options_.retention_account->SetRetainedBytes(0);
@@ -171,6 +173,7 @@ void Replicator::ReportActivity(const VolumeActivity& activity) {
 
 void Replicator::OnAttachEvent(MemberSession& member) {
   reads_.OnMemberLost(member);
+  if (member.HasPromised()) witness_.OnMemberPromised();
   if (witness_.AdoptAnsweredWitnesses() && attacher_.GetPhase() == Phase::kPromising) {
     attacher_.Restart();
   }

@@ -9,6 +9,9 @@
 namespace walbd {
 namespace {
 
+// How long a witness that is due waits for another message.
+constexpr Duration kPiggybackTimeout = 100ms;
+
 // A fenced adoption accepts an older copy of a disk, at a new address. A disk that has moved in any
 // other way is unverified. So a witness applies only to the address at which it was taken.
 uint64_t ComputeMemberKey(const Member& member) {
@@ -100,7 +103,7 @@ void WitnessKeeper::CollectCommits() {
 }
 
 void WitnessKeeper::OnCommit() {
-  has_unsent_commit_ = true;
+  has_unsent_commit_ = has_commit_ = true;
   WitnessedCommit commit{.generation = witness_.generation};
   for (const auto& member : members_)
     commit.position = std::max(commit.position, member->GetCommitted());
@@ -113,13 +116,29 @@ void WitnessKeeper::OnCommit() {
 
 void WitnessKeeper::SendIfDue() {
   if (!has_unsent_commit_) return;
-  const TimePoint now = client_.GetLoop().GetTime();
-  if (now - send_time_ < kSendInterval) return;
-  send_time_ = now;
+  const Duration delay = send_time_ + kSendInterval - client_.GetLoop().GetTime();
+  if (delay <= Duration::zero()) return SendWitness();
+  if (!send_timer_.IsPending()) send_timer_.Start(delay + kPiggybackTimeout);
+}
+
+// Equal positions also tell the WitnessPresenter that no member lacks a commit.
+void WitnessKeeper::OnSessionEnding(LogPosition last_commit) {
+  for (const auto& member : members_) {
+    if (member->GetCountedSeq() < last_commit.seq || member->GetCommitted() >= last_commit)
+      continue;
+    member->RecordCommit(last_commit);
+    OnCommit();
+  }
+  if (has_unsent_commit_) SendWitness();
+}
+
+void WitnessKeeper::SendWitness() {
+  send_timer_.Stop();
+  send_time_ = client_.GetLoop().GetTime();
   has_unsent_commit_ = false;
   CollectCommits();
   for (const auto& member : members_) {
-    if (member->IsFollowing()) member->SendWitness(witness_);
+    if (member->GetState() >= MemberSession::State::kMatching) member->SendWitness(witness_);
   }
 }
 

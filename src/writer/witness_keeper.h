@@ -28,13 +28,20 @@ class WitnessKeeper {
   uint64_t GetEndedSessionId() const { return slot_ ? slot_->GetEndedSessionId() : 0; }
   // Returns the positions that every log from now on must contain, at most one of each epoch.
   std::vector<LogPosition> ListWitnessedCommits() const;
-  // Adopts the witnesses in the members' last answers. Returns true if that has raised a position,
-  // which the promises that were requested earlier do not cover.
+  // Returns true if `witness` has raised a position, which the promises that were requested earlier
+  // do not cover.
+  bool Adopt(const CommitWitness& witness);
+  // Calls Adopt for the witnesses in the members' last answers.
   bool AdoptAnsweredWitnesses();
   // Call it after MemberSession::RecordCommit, and before the committed writes complete.
   void OnCommit();
+  // A member that returns has missed the witnesses, and may never get the entries.
+  void OnMemberPromised() { has_unsent_commit_ = has_commit_; }
   // Call it together with other messages, so that the witness shares their journal batch.
+  // A witness that no later message accompanies is sent alone.
   void SendIfDue();
+  // Records and sends the final positions. `last_commit` is of the epoch that the members follow.
+  void OnSessionEnding(LogPosition last_commit);
 
  private:
   struct WitnessedCommit {
@@ -42,11 +49,11 @@ class WitnessKeeper {
     uint64_t generation = 0;  // See CommitWitness.
   };
 
-  bool Adopt(const CommitWitness& witness);
   // Returns true if `commit` is above all the known ones.
   bool AddWitnessedCommit(const WitnessedCommit& commit);
   bool PrecedesForcedRecovery(uint64_t generation) const;
   void CollectCommits();
+  void SendWitness();
 
   StoreClient& client_;
   const MemberSessions& members_;
@@ -56,8 +63,10 @@ class WitnessKeeper {
   std::vector<WitnessedCommit> witnessed_commits_;
   std::unique_ptr<WitnessStorage::Slot> slot_;
   uint64_t unrecorded_session_id_ = 0;  // Until the first commit.
+  bool has_commit_ = false;
   bool has_unsent_commit_ = false;
   TimePoint send_time_ = client_.GetLoop().GetTime();
+  Timer send_timer_{client_.GetLoop(), [this] { SendIfDue(); }};
 };
 
 }  // namespace walbd

@@ -47,6 +47,59 @@ TEST_P(CommitWitnessTest, R9LaggingMemberExposesAnImageFromBeforeItsFailure) {
   EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
 }
 
+// Rolls A back to `image` after a write that only A and B have. C must expose A.
+void CheckLaggingMemberExposesImage(Scenario& scenario, const DiskImage& image, uint64_t write_id) {
+  scenario.GetGateway(kFirstGateway).Kill();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kA).GetDisk().RestoreSnapshot(image);
+  scenario.GetNode(kA).SetMetadataFaults({});
+  scenario.StartNodes({kA, kC});
+  ASSERT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+  Client& reader = scenario.BeginAttach(kSecondGateway);
+  scenario.RunFor(30s);
+  EXPECT_FALSE(reader.session.IsAttached());
+  scenario.StartNodes({kB});
+  scenario.WaitUntilIdle(reader);
+  EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
+}
+
+TEST_P(CommitWitnessTest, R9LastWriteBeforeAPauseOrADetachIsWitnessed) {
+  for (const bool detaches : {false, true}) {
+    Scenario scenario(GetParam());
+    scenario.GetControllers().front().Kill();
+    scenario.GetNode(kA).SetMetadataFaults({.is_partitioned = true});
+    const DiskImage image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
+    scenario.GetNode(kB).Kill();
+    Client* client = &scenario.Attach(kFirstGateway);
+    scenario.WriteBlock(*client, 0);
+    if (detaches) client->session.Close();
+    scenario.RunFor(2s);
+    scenario.GetNode(kC).Kill();
+    scenario.StartNodes({kB});
+    if (detaches) client = &scenario.Attach(kFirstGateway);
+    CheckLaggingMemberExposesImage(scenario, image, scenario.WriteBlock(*client, 0));
+  }
+}
+
+TEST_P(CommitWitnessTest, R9MemberThatReturnsToAnIdleWriterExposesTheImage) {
+  Scenario scenario(GetParam());
+  scenario.GetControllers().front().Kill();
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(2s);
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kA).SetMetadataFaults({.is_partitioned = true});
+  const DiskImage image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
+  scenario.WriteBlocks(client, 1, 256);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.StartNodes({kC});  // It follows the writer, and finds no source of the entries.
+  scenario.RunFor(5s);
+  CheckLaggingMemberExposesImage(scenario, image, write_id);
+}
+
 // Only the witnesses of volume 1 are ahead of A's image, which also lacks a write of volume 0.
 void CheckWitnessOfAnotherVolume(uint64_t seed, ClusterOptions options, bool is_attach_waiting) {
   options.volume_block_counts = {256, 256};

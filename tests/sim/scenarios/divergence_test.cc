@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/member_requests.h"
+#include "gateway/witness_presenter.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -34,6 +35,7 @@ class MemoryWitnessStorage final : public WitnessStorage {
   std::unique_ptr<Slot> OpenSlot(uint64_t /*volume_id*/) override {
     return std::make_unique<MemorySlot>(witness_);
   }
+  const CommitWitness& GetWitness() const { return witness_; }
   // Has the effect of a new address for every member.
   void ChangeMemberKeys() {
     for (MemberCommit& commit : witness_.commits) ++commit.member_key;
@@ -67,6 +69,7 @@ class DivergenceTest : public ScenarioTest {
     scenario.WriteBlock(writer, 0);  // C is behind, so the controller will start an epoch.
     scenario.RunFor(3s);
     scenario.GetMetadataServer().SetDown(true);
+    scenario.WriteBlock(writer, 0);  // Its witness is the last one that B gets.
     const DiskImage image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
     lost_write_id = scenario.WriteBlock(writer, kLostBlock);
     scenario.RunFor(marks_delay);
@@ -98,6 +101,32 @@ class DivergenceTest : public ScenarioTest {
     }
     scenario.StartNodes({kA, kC});
     scenario.RunFor(10s);
+    ForceRecoveryAsPlanned();
+  }
+
+  // Leaves the first gateway down too, with a witness of a commit that B does not know of.
+  void WriteWithWitnessAndRollBack() {
+    client.session.Close();
+    GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+    gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+    Client& writer = scenario.Attach(kFirstGateway);
+    scenario.RunFor(3s);
+    scenario.GetNode(kC).Kill();
+    WriteWithoutCAndRollBack(writer, /*marks_delay=*/0s);
+    gateway.Kill();
+  }
+
+  std::unique_ptr<WitnessPresenter> StartPresenter() {
+    GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+    gateway.Start();
+    auto presenter = std::make_unique<WitnessPresenter>(
+        gateway.GetMetadata(), gateway.GetStoreClient(), gateway.GetName());
+    presenter->SetWitness(scenario.GetLayout(scenario.GetVolume()).volume_id,
+                          witness_storage.GetWitness());
+    return presenter;
+  }
+
+  void ForceRecoveryAsPlanned() {
     Simulation& simulation = scenario.GetSimulation();
     const Result<RecoveryPlan> plan = simulation.RunTask(
         PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
@@ -186,14 +215,8 @@ TEST_P(DivergenceTest, R9LiveWriterCatchesARollbackAfterAnotherWritersEpoch) {
 }
 
 TEST_P(DivergenceTest, R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch) {
-  client.session.Close();
+  WriteWithWitnessAndRollBack();
   GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
-  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
-  Client& writer = scenario.Attach(kFirstGateway);
-  scenario.RunFor(3s);
-  scenario.GetNode(kC).Kill();
-  WriteWithoutCAndRollBack(writer, /*marks_delay=*/0s);  // B does not know of the commit.
-  gateway.Kill();
   scenario.StartNodes({kA, kC});
   scenario.RunFor(30s);
   ASSERT_EQ(FetchVolumeStatus(scenario).current_replica_count, 2);
@@ -209,11 +232,7 @@ TEST_P(DivergenceTest, R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch) {
   scenario.StartNodes({kB});
   scenario.RunFor(60s);
   EXPECT_EQ(FetchVolumeStatus(scenario).health, Health::kUnavailable);
-  Simulation& simulation = scenario.GetSimulation();
-  const Result<RecoveryPlan> plan =
-      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
-  ASSERT_TRUE(plan) << plan.error().message;
-  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  ForceRecoveryAsPlanned();
   gateway.Start();
   gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), kLostBlock), lost_write_id);
@@ -238,6 +257,58 @@ TEST_P(DivergenceTest, R9WitnessAppliesAfterTheOldDiskHasChangedItsAddress) {
   scenario.StartNodes({kB});
   scenario.WaitUntilIdle(reader);
   EXPECT_EQ(scenario.ReadBlock(reader, kLostBlock), lost_write_id);
+}
+
+TEST_P(DivergenceTest, R9GatewayWithoutAClientExposesTheOldDiskBeforeTheControllersEpoch) {
+  WriteWithWitnessAndRollBack();
+  const std::unique_ptr<WitnessPresenter> presenter = StartPresenter();
+  scenario.RunFor(60s);
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  scenario.StartNodes({kB});
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), kLostBlock), lost_write_id);
+  scenario.WaitUntil("the probes end", [&] { return presenter->CountPendingVolumes() == 0; });
+}
+
+TEST_P(DivergenceTest, R9GatewayWithoutAClientKeepsTheLastCopyAfterTheControllersEpoch) {
+  WriteWithWitnessAndRollBack();
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  ASSERT_EQ(FetchVolumeStatus(scenario).current_replica_count, 2);
+  const std::unique_ptr<WitnessPresenter> presenter = StartPresenter();
+  scenario.RunFor(5s);
+  scenario.StartNodes({kB});
+  scenario.RunFor(60s);
+  EXPECT_EQ(FetchVolumeStatus(scenario).health, Health::kUnavailable);
+  ForceRecoveryAsPlanned();
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), kLostBlock), lost_write_id);
+}
+
+TEST_P(DivergenceTest, R1PresentedWitnessAccusesNoDiskAfterAPowerCut) {
+  client.session.Close();
+  GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  Client& writer = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kC).Kill();
+  const uint64_t write_id = scenario.WriteBlock(writer, 0);
+  gateway.Kill();
+  scenario.CutAllPower();
+  const std::unique_ptr<WitnessPresenter> presenter = StartPresenter();
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+  EXPECT_EQ(scenario.GetEventCount("gateway.witness_presented"), 1);
+  EXPECT_EQ(scenario.GetEventCount("replica.rollback_detected"), 0);
+}
+
+TEST_P(DivergenceTest, SessionThatEndsWithAllMembersCurrentLeavesNothingToPresent) {
+  client.session.Close();
+  GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+  gateway.GetStoreClient().SetWitnessStorage(&witness_storage);
+  scenario.WriteAndDetach();
+  gateway.Kill();
+  EXPECT_EQ(StartPresenter()->CountPendingVolumes(), 0);
 }
 
 class LogProofTest : public ScenarioTest {};

@@ -46,6 +46,18 @@ TEST_F(WitnessFileTest, OnlyTheSessionOfAnEarlierProcessHasEnded) {
   EXPECT_EQ(file_->OpenSlot(2)->GetEndedSessionId(), 0);
 }
 
+TEST_F(WitnessFileTest, WitnessIsReportedOnceAfterItsSessionAndAfterARestart) {
+  using Witnesses = std::map<uint64_t, CommitWitness>;
+  auto slot = file_->OpenSlot(1);
+  slot->Write(MakeWitness(1));
+  EXPECT_EQ(file_->TakeChangedWitnesses(), (Witnesses{{1, {}}}));
+  slot.reset();
+  EXPECT_EQ(file_->TakeChangedWitnesses(), (Witnesses{{1, MakeWitness(1)}}));
+  EXPECT_EQ(file_->TakeChangedWitnesses(), Witnesses());
+  Reopen();
+  EXPECT_EQ(file_->TakeChangedWitnesses(), (Witnesses{{1, MakeWitness(1)}}));
+}
+
 TEST_F(WitnessFileTest, TornRecordYieldsThePreviousWitness) {
   for (uint64_t seq = 1; seq <= 2; ++seq) file_->OpenSlot(1)->Write(MakeWitness(seq));
   constexpr int kFirstSeqOffset = 48;  // In the first record, which has the second write.
