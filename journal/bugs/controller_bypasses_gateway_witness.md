@@ -20,7 +20,6 @@ Keeping only the highest position would fail: C's witness has a later epoch, of 
 **Cost.** Such a volume is unavailable until a forced recovery, also if the operator had accepted the loss and the gateway that saw the write attaches again within 64 epochs.
 A replica that serves another client is not marked, since that client has already read the log.
 
-**What remains.** A gateway presents its file only when a client connects. If B returns before that without the commit mark, the controller's writer truncates the entry.
-The loss is then reported at the gateway's next attach, but the write is gone.
+**What remained.** A gateway presented its file [only when a client connected](controller_truncates_witnessed_write.md).
 
 **Tests.** `DivergenceTest.R9WitnessOfAnEarlierProcessRefusesTheControllersEpoch` and `R9WitnessAppliesAfterTheOldDiskHasChangedItsAddress`.

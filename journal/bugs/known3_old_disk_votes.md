@@ -38,7 +38,7 @@ catch every rollback. One that only gives a lower bound needs no sync, and can n
 
 | Witness | Mechanism | Cost |
 |---|---|---|
-| The other members | Once a second, a `MarkRequest` carries each member's last committed position. A replica saves it in its metadata, and returns it to the next writer's probe. | One metadata record a second for each replica that is being written |
+| The other members | Once a second, and at a session's end, a `MarkRequest` carries each member's last committed position. A replica saves it in its metadata, and returns it to the next writer's probe. | One metadata record a second for each replica that is being written |
 | The gateway | `WitnessFile`, a mapped file. The writer stores the positions before it completes the writes. | One CRC32C and one copy of 256 bytes for each commit. Not measured. |
 | The hypervisor | The holder record has a hash of the generation id. | None |
 | The operator | The holder record has the store's `restore_label`. | None |
@@ -88,14 +88,20 @@ So every process that takes part in the attach has the same inputs in both histo
 two intact replicas must serve with no operator. They therefore serve in the first too. Only a record that is durable before W's acknowledgement, and
 that every later attach must read, breaks the symmetry, and that is a further replica in every quorum.
 
-The proof does not cover three gaps of the implementation, in which evidence exists and is not used. The positions of 2 and 3 are those of the volume itself:
-another volume's witness protects it only if that volume attaches first, and if the node does not lose power before its marks are durable. C may have received entries from after t that are
-newer than its last witness, by up to a second. Their commit marks do not say whether A or B acknowledged them, so the second history is still possible
-for C, but a mark with positions would have told. And another gateway's file may know of W, but an attach cannot wait for every gateway.
-
 A model that wrote none of this checked the proof against the code. It corrected the second history, in which B had failed at t: C could then have no entry that
-was committed after t. A commit mark beyond the end of C's log would prove that both A and B had acknowledged an entry, but C keeps that mark only in memory. That is
-part of the first gap, since a following C also gets a witness each second. A session that is shorter than a second sends none.
+was committed after t.
+
+The proof does not cover evidence that exists and is not used. These gaps are closed:
+
+| Evidence | How it is used |
+|---|---|
+| The last writes before a pause | A witness that no later message accompanies is sent alone, 1.1 s after the previous one |
+| A session of under a second | A session sends a witness at its end |
+| A commit mark beyond the end of C's log, which C keeps only in memory | A member that returns gets the witness, even from an idle writer |
+| The file of another gateway, or a gateway's witness of another volume | A running gateway [presents it without a client](controller_truncates_witnessed_write.md), if some member lacked its last commit |
+
+These remain. C may have entries that are newer than its last witness, by up to 1.1 s. A mark with positions would tell whether A acknowledged them. And an attach waits for no gateway, so one that is down, or that presents
+its file after the 10 s that a writer waits for B, is too late. A witness that the members keep for another volume helps only if that volume attaches first.
 
 B is [kept and reported](diverged_replica_rejoins.md) when it returns.
 

@@ -16,10 +16,8 @@ whole extent, and copies nothing.
 |---|---|
 | Wait without a limit | Rejected: one bad sector without a peer's copy would stop the shard for good |
 | Keep the new write in the spill | Rejected: the admitted entries can exceed it |
-| Give the extent to the delta, and copy its other blocks to a new one | Not tried: further unreadable blocks of that extent would be lost to the volume |
+| Give the extent to the delta, and copy its other blocks to a new one | [Added later](long_read_errors_destroy_snapshot_block.md), unless further unreadable blocks of that extent would be lost to the volume |
 
-**What remains.** The flusher gives the block up after 30 s in which neither its disk nor any peer has supplied it. If that happens on all three replicas, the block is lost.
-
-**Cost.** The shard's flusher waits for that time, so its other replicas can fall behind.
+**Cost.** The shard's flusher waits for up to 30 s, so its other replicas can fall behind.
 
 **Tests.** `P9ReadErrorsOnEveryReplicaDuringAnOverwriteLoseNothing`, `LastCopyTest` and `SnapshotTest.MergeKeepsABlockThatItCannotRead`.

@@ -12,6 +12,7 @@ Found by a model that followed leads.
 
 **Cost.** Writes wait until the disk reads again, the other node returns, or a replacement has been copied. Reads continue. `status` calls the volume `degraded` meanwhile.
 
-**What remains.** The writes that were in the log when the second member failed are committed with the next epoch's start, which may have the vote of the write-only member.
+**Writes in flight.** Those that are in the log when the second member fails commit with the next epoch's start, which may need the vote of the write-only member. The first fix acknowledged them then.
+`LogWindow` now holds their callbacks until a quorum of readable members has them.
 
-**Test.** `WriteOnlyVoterTest.WriteWaitsForASecondReadableCopy`.
+**Tests.** `WriteOnlyVoterTest.WriteWaitsForASecondReadableCopy` and `WriteInFlightAtTheSecondFailureWaitsAcrossAnEpoch`.

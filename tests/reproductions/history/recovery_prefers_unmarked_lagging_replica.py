@@ -19,7 +19,7 @@ def main():
         store_path = cluster.path("node0", "store0.img")
         run("dd", f"if={image_path}", f"of={store_path}", "bs=1M", "conv=sparse", check=True)
         os.remove(cluster.path("node1", "store0.img"))
-        assert cluster.start("etcd0", "node0", "node1", "node2", "gateway0")
+        assert cluster.start("etcd0", "node0", "node1", "node2")
         assert read_label(cluster, "volume", 0, 60, "gateway1") == "old"
         assert cluster.healthy(), cluster.show()
 
@@ -27,6 +27,7 @@ def main():
         write_block(cluster, "volume", 1, "later", "gateway1")
         if IS_CONTROL:
             assert cluster.start("node0") and cluster.healthy()
+        assert cluster.start("gateway0")
         client = cluster.spawn("nbdinfo", cluster.uri("volume"), stdout=subprocess.DEVNULL)
         wait_for(lambda: cluster.status()["volumes"][0]["health"] == "unavailable", 10)
         client.kill()

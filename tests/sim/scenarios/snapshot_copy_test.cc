@@ -246,8 +246,10 @@ TEST_P(SnapshotCopyTest, P9ReadErrorsThatOutlastTheFlushersWaitLoseNothing) {
   scenario.RunFor(60s);
   for (const size_t index : {kA, kB, kC})
     EXPECT_EQ(scenario.FetchStatistics(index).journal_unflushed_bytes, 0U);
-  if (GetParam() % 2 == 1) scenario.CutAllPower();
-  for (const size_t index : {kA, kB, kC}) scenario.GetNode(index).GetDisk().CancelFailures();
+  for (NodeHost& node : scenario.GetNodes()) {
+    if (GetParam() % 2 == 1) node.Kill();
+    node.GetDisk().CancelFailures();
+  }
   scenario.StartNodes({kA, kB, kC});
   scenario.RunFor(20s);
   for (const size_t index : {kA, kB, kC}) EXPECT_TRUE(scenario.Read(snapshot, index));
