@@ -59,7 +59,11 @@ std::string MemberSession::Describe() const {
 }
 
 void MemberSession::ChangeLayout(const Member& member, size_t index) {
-  if (member.store != member_.store) Detach(sent_marks_);
+  if (member.store != member_.store) {
+    Detach(sent_marks_);
+    // Without a promise, the position is from a witness, which applies only to the earlier address.
+    if (promise_.run_id == 0) committed_ = {};
+  }
   member_ = member;
   index_ = index;
 }
