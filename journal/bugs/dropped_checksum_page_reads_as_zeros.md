@@ -13,7 +13,10 @@ third guess made the old page valid again. A page that another shard had left co
 the peers. Memory still has the checksums, and the group's next compaction writes them again.
 Marking the extent without reading it back was rejected: one transient error on each replica, and a power cut, would lose intact blocks.
 
-**Cost.** One more read of a page that was unreadable.
+The first version gave the page up after three reads without a delay. The simulator then lost the checksums of an intact extent to 12 ms of read errors and a power cut.
+The read now gets the 30 s of a compaction's other reads, once for each page.
+
+**Cost.** One more read of a page that was unreadable, and that wait if it stays so.
 
 **What remains.** A move between shards passes on an extent's version, and not its lost flag. The guess then decides, as before. So it does
 while the whole device fails every read: waiting for that device would fill its journal, and its replicas could no longer vote for their replacement.

@@ -72,13 +72,20 @@ Task<> ChecksumTable::LoadForCompaction(uint32_t extent, Buffer home_page) {
 // A device that fails every read says nothing about the page, and must keep taking writes.
 Task<bool> ChecksumTable::VerifyHomePageWrite(uint32_t extent, Buffer home_page) {
   const Buffer stored_page = Buffer::Allocate(kBlockSize);
-  for (uint32_t failure_count = 0; failure_count < kMinReadAttemptCount; ++failure_count) {
+  bool is_lost = false;
+  for (uint32_t failure_count = 0; !is_lost;) {
     const bool is_readable =
         co_await device_.ReadAndWait(superblock_.GetChecksumPageOffset(extent), stored_page);
-    if (is_readable) co_return std::ranges::equal(stored_page.span(), home_page.span());
+    if (is_readable) {
+      unreadable_home_extents_.remove(extent);
+      co_return std::ranges::equal(stored_page.span(), home_page.span());
+    }
     const bool is_device_readable = co_await device_.IsSuperblockReadable();
     if (!is_device_readable) co_return true;
+    is_lost = unreadable_home_extents_.contains(extent);
+    if (!is_lost) is_lost = co_await WaitAfterReadError(failure_count);
   }
+  unreadable_home_extents_.add(extent);
   co_return false;
 }
 

@@ -203,6 +203,8 @@ class ChecksumTable {
   Callback<uint32_t> on_loss_ = [](uint32_t) {};
   // Since then, this compaction has had read errors while the device could read other blocks.
   std::optional<TimePoint> first_error_time_;
+  // Their home pages have stayed unreadable after a write, and no later compaction waits for them.
+  Roaring unreadable_home_extents_;
 };
 
 }  // namespace walbd

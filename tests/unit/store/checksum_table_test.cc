@@ -199,6 +199,16 @@ TEST_P(UnreadableHomePageTest, WriteThatRepairsThePageLosesNothing) {
   simulation_.RunTask(LoadAndVerify(0));
 }
 
+TEST_P(UnreadableHomePageTest, TransientErrorsAfterTheWriteLoseNothing) {
+  simulation_.RunTask(Compact());
+  disk_.FailNextReads(superblock_.GetChecksumPageOffset(0), 10 * GetParam());
+  Apply({0, 0, 100, 70});
+  simulation_.RunTask(Compact());
+  disk_.CancelFailures();
+  Restart();
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(WriteCounts, UnreadableHomePageTest, testing::Values(1, 3, 4));
 
 // The parameter is the number of compactions that write the home page but not the delta page.
