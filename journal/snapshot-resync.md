@@ -28,7 +28,8 @@ leaves it alone, an imported later snapshot has the version in between, and the 
 In these cases the snapshot becomes incomplete and is imported, as in release 0.4.0:
 
 - The format version is below 5.
-- The replica's log is not proven to be a prefix of the writer's. It then trusts none of its snapshots.
+- The replica's log is not proven to be a prefix of the writer's, and its last marker is beyond the released seq that it has saved. Every member has had the log up to that seq, so it trusts the earlier snapshots
+  (`P9ResyncOfAnUnprovenLogKeepsTheOnlyIntactCopyOfABlock`).
 - An overcommitted store has no space for the blocks, or the delta's index is lost during the resync.
 - The store is [too full for the blocks that a missed snapshot repeats](bugs/resync_doubles_snapshot_space.md), and a peer has supplied them intact.
 - The node crashes between the start of the import and the record of that start. The preserved blocks remain.

@@ -15,9 +15,10 @@ One checkpoint has both changes, in the existing format.
 
 **Cost.** 4 MiB for each such extent, until the delta is merged or deleted.
 
-**What remains, by reading.** The block is still given up, on that replica, in these cases:
+**What remains.** The block is still given up, on that replica, in these cases:
 
 - Another unreadable block of the extent is not being overwritten. The copy would lose that block of the live volume instead.
+  `P9LongReadErrorsOfALiveBlockInTheSameExtentLoseNothing` is an expected failure.
 - The extent's checksum page is unreadable too.
 - The store has no spare extent.
 - One flush round meets more such extents than its checkpoint can describe, which is at least 10.

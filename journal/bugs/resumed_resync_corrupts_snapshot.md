@@ -18,6 +18,8 @@ replicas to decide the blocks in which they differ. A replica replaces a block i
 
 A replica may have imported the wrong block from another, so a majority alone proves nothing. If the majority's content equals the block's next version, it is probably the later write. The block is then
 kept, the volume is `degraded`, and `volume verify` names the snapshot. Two wrong copies of a block that was overwritten once more still outvote the third: nothing on the disks tells them apart.
+One wrong copy leaves the same disks, with the two contents exchanged, and the later write is in no log or snapshot any more. Never replacing a block would keep that more likely damage, which clients read.
+`P9TwoCopiesWithAnOverwrittenLaterWriteDoNotOutvoteTheThird` is an expected failure.
 
 **Cost.** Under writes, a batch of the copy may wait for two journal writes. The scrub reads each preserved block on two replicas.
 

@@ -77,7 +77,12 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
 void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
   Start(epoch.first_seq, {epoch}, 0);
   const LogPosition base{.epoch = 0, .seq = GetRecord().base.seq};
-  GetRecord() = {.base = base, .start_seq = core_.log.GetLastPosition().seq};
+  // Every member has had the log up to the released seq, so no later log can differ there.
+  const uint64_t trusted_seq =
+      std::min(GetRecord().GetTrustedSnapshotSeq(), core_.metadata.released_seq);
+  GetRecord() = {.base = base,
+                 .start_seq = core_.log.GetLastPosition().seq,
+                 .imported_snapshot_seq = trusted_seq};
   core_.resync_base = base;
   core_.SaveMetadata();
 }
@@ -108,9 +113,13 @@ Task<> Resyncer::FinishAbandonedResync() {
 }
 
 Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
+  // StartWithoutBase replaces the record during the flush.
+  const bool had_only_logged_blocks = GetRecord().HasOnlyLoggedBlocks();
   // An older entry that was flushed later would overwrite a copy.
   co_await core_.FlushLog();
-  if (GetRecord().HasOnlyLoggedBlocks()) co_await core_.log.GetSnapshots().PrepareResync();
+  if (GetRecord().HasOnlyLoggedBlocks() ||
+      (had_only_logged_blocks && GetRecord().GetTrustedSnapshotSeq() > 0))
+    co_await core_.log.GetSnapshots().PrepareResync();
   if (std::exchange(GetRecord().is_importing_snapshots, false))
     GetRecord().imported_snapshot_seq = core_.log.GetLastPosition().seq;
   if (core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {

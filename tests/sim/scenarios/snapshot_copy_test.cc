@@ -1,6 +1,8 @@
 // Each replica's copy of a snapshot through resyncs, replacements and read errors, and the repair
 // of the copies that release 0.4.0 has left wrong or incomplete.
 
+#include <gtest/gtest-spi.h>
+
 #include "admin/node_admin.h"
 #include "base/checksum.h"
 #include "tests/sim/cluster/last_copy_checker.h"
@@ -118,6 +120,32 @@ TEST_P(SnapshotCopyTest, P9ResyncKeepsTheOnlyIntactCopyOfABlock) {
   scenario.StartNodes({kC});
   scenario.WaitUntil("C ends its resync",
                      [&] { return scenario.GetEventCount("replica.resync_ended") > 0; });
+  scenario.RunFor(1s);
+  EXPECT_TRUE(scenario.Read(snapshot, kC));
+}
+
+TEST_P(SnapshotCopyTest, P9ResyncOfAnUnprovenLogKeepsTheOnlyIntactCopyOfABlock) {
+  SnapshotScenario scenario(GetParam());
+  Client* client = &scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(*client, kPreservedBlock);
+  scenario.WriteBlocks(*client, 16, 24);
+  Snapshot& snapshot = scenario.Create();
+  for (int count = 0; count < 3; ++count) {
+    scenario.WriteBlocks(*client, 16, 18);
+    scenario.RunFor(2s);
+  }
+  scenario.GetNode(kC).Kill();
+  for (size_t count = 0; count < 70; ++count) {  // More epochs than a replica remembers.
+    client->session.Close();
+    client = &scenario.Attach(kFirstGateway, AttachMode::kForced);
+    scenario.WriteBlocks(*client, 0, 32);
+    scenario.RunFor(100ms);
+  }
+  for (const size_t index : {kA, kB}) DamageVersion(scenario, index, write_id);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("C ends its resync",
+                     [&] { return scenario.GetEventCount("replica.resync_ended") > 0; });
+  ASSERT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
   scenario.RunFor(1s);
   EXPECT_TRUE(scenario.Read(snapshot, kC));
 }
@@ -258,6 +286,29 @@ TEST_P(SnapshotCopyTest, P9ReadErrorsThatOutlastTheFlushersWaitLoseNothing) {
   CheckHealthBecomesOk(scenario);
 }
 
+// An expected failure (journal/bugs/long_read_errors_destroy_snapshot_block.md).
+TEST_P(SnapshotCopyTest, P9LongReadErrorsOfALiveBlockInTheSameExtentLoseNothing) {
+  SnapshotScenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, kPreservedBlock);
+  const uint64_t live_write_id = scenario.WriteBlock(client, kPreservedBlock + 1);
+  Snapshot& snapshot = scenario.Create();
+  scenario.RunFor(1s);
+  for (const size_t index : {kA, kB, kC}) {
+    FailVersionReads(scenario, index, write_id);
+    for (const uint64_t offset : scenario.FindCopies(index, kPreservedBlock + 1, live_write_id))
+      scenario.GetNode(index).GetDisk().FailNextReads(offset, UINT32_MAX);
+  }
+  scenario.WriteBlock(client, kPreservedBlock);
+  scenario.RunFor(60s);
+  for (const size_t index : {kA, kB, kC}) scenario.GetNode(index).GetDisk().CancelFailures();
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.ReadBlock(client, kPreservedBlock + 1), live_write_id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(scenario.FindCopies(kA, kPreservedBlock, write_id).empty()),
+                          "FindCopies");
+  scenario.Delete(snapshot);
+}
+
 TEST(SnapshotReplayTest, P9ReplayOfMoreMarkersThanAReplicaStoresSkipsNone) {
   SnapshotScenario scenario(1, {.node = {.journal_size = 128 * kMiB}});
   Client& client = scenario.Attach(kFirstGateway);
@@ -340,6 +391,18 @@ TEST_P(SnapshotCopyTest, P9TwoCopiesWithALaterWriteAreReportedAndDoNotOutvoteThe
   scenario.RunFor(10s);
   EXPECT_NE(scenario.FetchClusterStatus().value().health, Health::kOk);
   EXPECT_TRUE(scenario.Read(snapshot, kA));
+  scenario.Delete(snapshot);
+}
+
+// An expected failure (journal/bugs/resumed_resync_corrupts_snapshot.md).
+TEST_P(SnapshotCopyTest, P9TwoCopiesWithAnOverwrittenLaterWriteDoNotOutvoteTheThird) {
+  SnapshotScenario scenario(GetParam());
+  Snapshot& snapshot = CreateWrongSnapshot(scenario, {kB, kC});
+  scenario.WriteBlock(scenario.Attach(kSecondGateway, AttachMode::kForced), kPreservedBlock);
+  scenario.RunFor(1s);
+  RunVerification(scenario);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scenario.GetEventCount("replica.snapshot_blocks_outvoted"), 0),
+                          "snapshot_blocks_outvoted");
   scenario.Delete(snapshot);
 }
 
