@@ -3,6 +3,7 @@
 Each row also runs on small volumes with the same device, and reports the ratio.
 """
 
+import math
 import mmap
 import os
 import shutil
@@ -14,10 +15,11 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from .cluster import Cluster
-from .many_hosts import SteppedLoad
+from .many_hosts import SteppedLoad, is_overloaded
 from .model import GIB, MIB, REQUIRED_JOURNAL_WRAPS, BenchmarkError, Context, Measurement, Row
-from .processes import read_stat_fields, restrict_cores, run_command, wait_until
-from .single_node import search_node_rate, start_node_load
+from .processes import (read_anonymous_memory_bytes, read_stat_fields, restrict_cores, run_command,
+                        wait_until)
+from .single_node import LATENCY_METRIC, search_node_rate, start_node_load
 from .steady_state import count_journal_wraps
 
 SEED = 1
@@ -28,6 +30,8 @@ COLD_WRITE_RATE = 20_000
 STEP_COUNT = 6  # A search writes at most as much as this many full steps at MAX_WRITE_RATE.
 MAX_WRITE_RATE = 400_000
 JOURNAL_FILL_SECONDS = 8  # A store reports a hung device after 15 s.
+SUSTAINED_WRITE_RATE = 150_000
+SUSTAINED_STEP_SECONDS = 60
 
 
 class FullNode:
@@ -68,6 +72,10 @@ class FullNode:
         wait_until(lambda: (read_stat_fields(process_id) or ["Z"])[0] == "Z", 60,
                    "the node has exited")
 
+    def restart(self) -> None:
+        self.kill()
+        self.start()
+
     def fill(self) -> None:
         context = self.context
         self.cluster.wait_until_flushed()
@@ -103,8 +111,7 @@ class FullNode:
 
     def measure_after_restart(self, write_rate: float) -> Measurement:
         """Starts the step with no checksum page in memory."""
-        self.kill()
-        self.start()
+        self.restart()
         context = self.context
         step = self.count_requests(lambda: self.load.measure(write_rate),
                                    context.warmup_seconds + context.duration_seconds)
@@ -145,8 +152,7 @@ class FullNode:
 
     def measure_cold_reads(self) -> float:
         """Returns the device reads for each read, at a rate that leaves nearly all pages cold."""
-        self.kill()
-        self.start()
+        self.restart()
         self.load.probe(COLD_WRITE_RATE)
         counts = None
         while counts != (counts := self.count_device_requests()):  # A compaction may be running.
@@ -218,5 +224,42 @@ def measure_restarts(context: Context, row: Row) -> Measurement:
         result = Measurement(node.measure_restart(has_full_journal=False))
         result.metrics |= node.measure_restart(has_full_journal=True)
         result.metrics["device_reads_per_cold_read"] = node.measure_cold_reads()
+        node.load.finish(result)
+    return result
+
+
+def measure_sustained_step(node: FullNode, write_rate: float, index: int) -> Measurement:
+    """Measures the next step of a long run, and prints its line."""
+    context = node.load.context
+    step = node.count_requests(lambda: node.load.measure(write_rate),
+                               context.warmup_seconds + context.duration_seconds)
+    metrics = step.metrics
+    metrics["resident_gib"] = read_anonymous_memory_bytes(
+        node.cluster.get_process_ids()[node.name]) / GIB
+    print(f"\nstep {index + 1}: {metrics['writes_per_second']:.0f} writes/s,"
+          f" p50 {metrics['write_p50_ms']:.2f} ms, p99.5 {metrics[LATENCY_METRIC]:.2f} ms,"
+          f" longest stall {metrics['longest_stall_ms']:.1f} ms,"
+          f" resident {metrics['resident_gib']:.2f} GiB, steal {metrics['steal_cores']:.2f} cores",
+          end=" ", flush=True)
+    return step
+
+
+def measure_sustained_rate(context: Context, row: Row) -> Measurement:
+    """Holds one rate from a cold start, in steps of a minute, and reports the worst figures."""
+    write_rate = context.write_rate or SUSTAINED_WRITE_RATE
+    step_count = math.ceil(context.duration_seconds / SUSTAINED_STEP_SECONDS)
+    context = replace(context, write_rate=write_rate, warmup_seconds=0)
+    with start_full_node(context, row) as node:
+        node.wrap_journal()
+        node.restart()
+        node.load.context = replace(context, duration_seconds=context.duration_seconds / step_count)
+        steps = [measure_sustained_step(node, write_rate, index) for index in range(step_count)]
+        result = Measurement(
+            {name: max(step.metrics[name] for step in steps) for name in steps[0].metrics},
+            {name: all(step.conditions[name] for step in steps) for name in steps[0].conditions})
+        result.metrics["writes_per_second"] = min(
+            step.metrics["writes_per_second"] for step in steps)
+        result.conditions["journal_wrapped"] = node.earlier_wrap_count >= REQUIRED_JOURNAL_WRAPS
+        result.conditions["rate_sustained"] = not any(map(is_overloaded, steps))
         node.load.finish(result)
     return result

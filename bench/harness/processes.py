@@ -162,6 +162,11 @@ def read_peak_memory_bytes(process_id: int) -> int:
     return (peak_kib - shared_kib) * KIB
 
 
+def read_anonymous_memory_bytes(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.partition("RssAnon:")[2].split()[0]) * KIB
+
+
 def count_tcp_connections(local_port: int) -> int:
     """Counts the established IPv4 connections that were accepted on `local_port`."""
     rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]

@@ -82,6 +82,15 @@ def test_full_node_regenerates_checked_blocks_after_a_restart(run_row):
     assert metrics["device_reads_per_read"] > 1
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_sustained_row_reports_the_resident_memory_of_each_step(run_row):
+    result, _ = run_row("full-node-sustained", "--rate", 700, "--node-cores", 1,
+                        "--client-cores", 1)
+    last_step = result["details"]["steps"][-1]
+    assert last_step["offered_writes_per_second"] == 700
+    assert result["metrics"]["resident_gib"] == last_step["resident_gib"] > 0
+
+
 @pytest.mark.parametrize("name", [
     "processes-closed-16k", pytest.param("loop-hosts-closed", marks=pytest.mark.root)])
 def test_closed_loop_reports_cpu_per_write(run_row, name):
