@@ -4,11 +4,13 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "io/concurrency.h"
 
 namespace walbd {
 namespace {
 
 constexpr size_t kUpdatesPerStep = 256;
+constexpr size_t kMaxConcurrentPageLoads = 32;
 
 void RecordNewExtents(StoreCore& core, const FlushPlan& plan) {
   for (const auto& [replica, logical_index, write_count] : plan.new_extents) {
@@ -60,23 +62,31 @@ Task<> RetireEntries(StoreCore& core, const FlushPlan& plan) {
   }
 }
 
-Task<> FreeEmptyExtents(StoreCore& core, const ReplicaFlush& flush, RoundResult& result) {
-  ReplicaRecord& replica = *flush.replica;
+Task<> FreeExtentIfEmpty(StoreCore& core, ReplicaRecord& replica, uint32_t logical_index,
+                         RoundResult& result) {
   ChecksumTable& checksums = core.region.GetChecksums();
-  for (const uint32_t logical_index : flush.possibly_empty_indexes) {
-    if (core.flush_pacer.CountWork(8)) co_await core.flush_pacer.Yield();
-    const MappedExtent* mapped = replica.extents.Find(logical_index);
-    if (mapped == nullptr) continue;
-    const bool is_loaded = co_await checksums.Load(mapped->extent);
-    const auto is_hole = [](uint32_t checksum) { return checksum == kHoleChecksum; };
-    if (!is_loaded || mapped->pending_write_count > 0 ||
-        !std::ranges::all_of(*checksums.Find(mapped->extent), is_hole))
-      continue;
-    if (mapped->is_checkpointed)
-      replica.base.changes.mappings.push_back({logical_index, kNoExtent});
-    result.freed_extents.add(mapped->extent);
-    replica.extents.Erase(logical_index);
-  }
+  if (core.flush_pacer.CountWork(8)) co_await core.flush_pacer.Yield();
+  const MappedExtent* mapped = replica.extents.Find(logical_index);
+  if (mapped == nullptr) co_return;
+  const bool is_loaded = co_await checksums.Load(mapped->extent);
+  const auto is_hole = [](uint32_t checksum) { return checksum == kHoleChecksum; };
+  if (!is_loaded || mapped->pending_write_count > 0 ||
+      !std::ranges::all_of(*checksums.Find(mapped->extent), is_hole))
+    co_return;
+  if (mapped->is_checkpointed) replica.base.changes.mappings.push_back({logical_index, kNoExtent});
+  result.freed_extents.add(mapped->extent);
+  replica.extents.Erase(logical_index);
+}
+
+// A small discard may need a checksum page. With concurrent loads it costs as much as a write.
+Task<> FreeEmptyExtents(StoreCore& core, const ReplicaFlush& flush, RoundResult& result) {
+  std::vector<uint32_t> indexes = flush.possibly_empty_indexes;
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  const IndexedTask free_extent = [&](size_t index) {
+    return FreeExtentIfEmpty(core, *flush.replica, indexes[index], result);
+  };
+  co_await RunConcurrently(core.loop, indexes.size(), kMaxConcurrentPageLoads, free_extent);
 }
 
 void CollectCallbacks(ReplicaFlush& flush, std::vector<Callback<>>& callbacks) {

@@ -19,6 +19,16 @@ constexpr size_t kMaxConcurrentReplicas = 16;
 constexpr uint64_t kMaxPendingCopies = 256;
 constexpr size_t kMaxUnwrittenEntries = 16384;
 constexpr uint64_t kMaxResyncBlocksPerRound = 8192;
+// A step before a discard ends after this many blocks. A checksum page counts as several.
+constexpr uint64_t kDiscardStepBlocks = kExtentBlocks;
+constexpr uint64_t kBlocksPerPageLoad = 32;
+// A round waits for the load of an index up to this size, which takes one read.
+constexpr uint64_t kMaxAwaitedIndexEntries = 64 * kIndexPageEntries;
+
+bool CoversExtent(BlockRange blocks, uint32_t logical_index) {
+  const uint64_t first = uint64_t{logical_index} * kExtentBlocks;
+  return blocks.first <= first && first + kExtentBlocks <= blocks.GetEnd();
+}
 
 // Passes over a replica's stable entries, and adds the content that each replaces to the delta that
 // is in effect at its seq.
@@ -35,10 +45,19 @@ class EntryPreserver {
   Task<> PreserveThrough(uint64_t last_seq);
   // Preserves what the first copy requests of a resync overwrite, and marks those requests.
   Task<> PreserveForCopies();
+  Task<BlockRange> PreserveBeforeDiscard(BlockRange blocks);
 
  private:
   // Sets `target_` and `overlay_` for the entries that follow the preserved seq.
   Task<> SelectTarget();
+  // Whether a new delta can follow `delta`, the open one, and continue its group.
+  bool CanAddBoundaryAfter(const DeltaPointer& delta) const {
+    // During a resync, the block region is not the log's content.
+    return delta != state_.FindResyncDelta() &&
+           delta->header.key < MakeBoundaryKey(state_.preserved_seq);
+  }
+  // Loads the index of the open delta, or starts a new delta.
+  Task<> LoadOpenIndex();
   bool IsPreserved(uint32_t block) const {
     return target_->index->GetBlocks().contains(block) ||
            (last_ != target_ && last_->index->GetBlocks().contains(block));
@@ -48,9 +67,16 @@ class EntryPreserver {
   Task<> LoadChecksums(const Roaring& blocks);
   // Returns those of `blocks` that no peer has supplied, and whose checksum page is not loaded.
   Roaring ListUnlocatedBlocks(const Roaring& blocks) const;
+  // Returns those of `blocks` in the extent that are not preserved.
+  Roaring ListUnpreservedBlocks(uint32_t logical_index, BlockRange blocks) const;
   Task<> PreserveDiscard(BlockRange blocks);
+  // `blocks` are the unpreserved ones of an extent that is discarded whole. Returns the entries
+  // with which a delta can adopt it, or none.
+  std::vector<PreservedBlock> ListAdoptedEntries(uint32_t logical_index, const Roaring& blocks);
   // Returns false if the blocks of the extent, all of which are discarded, have to be copied.
   bool TryAdoptExtent(uint32_t logical_index, const Roaring& blocks);
+  // Returns what the delta needs of `blocks`. A hole changes only if it is in `written_blocks`.
+  std::vector<BlockSource> ListSources(const Roaring& blocks, const Roaring& written_blocks);
   Task<> CopyPendingBlocks();
 
   StoreCore& core_;
@@ -124,17 +150,24 @@ Task<> EntryPreserver::PreserveForCopies() {
   co_await CopyPendingBlocks();
 }
 
-Task<> EntryPreserver::SelectTarget() {
-  state_.supplied_blocks.clear();
-  state_.awaited_snapshot_id = 0;
+// A new delta may repeat blocks of the one before it, whose entries take precedence. The merger
+// joins the two later, and loads the index outside the rounds.
+Task<> EntryPreserver::LoadOpenIndex() {
   const DeltaPointer last = state_.GetOpenDelta();
-  const bool is_resync_delta = last == state_.FindResyncDelta();
+  if (last->index) co_return;
+  const bool can_add_boundary = CanAddBoundaryAfter(last);
+  // Each entry was charged as if no block were preserved. TryReserve proves a recovery's estimate.
+  if (can_add_boundary && last->header.entry_count > kMaxAwaitedIndexEntries &&
+      state_.reserve.TryReserve(core_.region, 1)) {
+    core_.loop.CountEvent("store.snapshot_index_skipped");
+    co_return editor_.AddBoundary();
+  }
   Status loaded = co_await LoadSnapshotIndex(core_, last);
   const auto is_damaged = [&loaded] {
     return !loaded && loaded.error().code == ErrorCode::kCorruption;
   };
-  // No new delta can continue that of a resync, whose region is not the log's content.
-  for (ReadRetrier retrier(core_, replica_, *last); is_resync_delta && !loaded && !is_damaged();) {
+  for (ReadRetrier retrier(core_, replica_, *last);
+       !can_add_boundary && !loaded && !is_damaged();) {
     const Roaring no_blocks;
     const bool may_retry = co_await retrier.WaitForRetry(no_blocks);
     if (!may_retry) {
@@ -143,9 +176,16 @@ Task<> EntryPreserver::SelectTarget() {
     }
     loaded = co_await LoadSnapshotIndex(core_, last);
   }
-  if (is_damaged()) editor_.DropDamagedDelta(last);
-  // A new delta may repeat blocks of an unreadable one, whose entries take precedence.
-  if (!loaded) editor_.AddBoundary();
+  if (loaded) co_return;
+  if (is_damaged() || last->header.key == MakeBoundaryKey(state_.preserved_seq))
+    editor_.DropDamagedDelta(last);
+  editor_.AddBoundary();
+}
+
+Task<> EntryPreserver::SelectTarget() {
+  state_.supplied_blocks.clear();
+  state_.awaited_snapshot_id = 0;
+  co_await LoadOpenIndex();
   last_ = state_.GetOpenDelta();
   WALBD_CHECK(last_->index != nullptr);
   target_ = state_.IsMergeValid() && state_.merge->source == last_ ? state_.merge->target : last_;
@@ -195,19 +235,23 @@ Task<> EntryPreserver::LoadChecksums(const Roaring& blocks) {
   }
 }
 
+Roaring EntryPreserver::ListUnpreservedBlocks(uint32_t logical_index, BlockRange blocks) const {
+  const uint64_t first = uint64_t{logical_index} * kExtentBlocks;
+  Roaring unpreserved;
+  for (uint64_t block = std::max(blocks.first, first);
+       block < std::min(blocks.GetEnd(), first + kExtentBlocks); ++block) {
+    if (!IsPreserved(block)) unpreserved.add(block);
+  }
+  return unpreserved;
+}
+
 Task<> EntryPreserver::PreserveDiscard(BlockRange blocks) {
   const ExtentMap& extents = replica_.extents;
-  for (auto index = extents.FindNextIndex(blocks.first / kExtentBlocks);
-       index && uint64_t{*index} * kExtentBlocks < blocks.GetEnd();
-       index = extents.FindNextIndex(*index + 1)) {
-    const uint64_t first = std::max(blocks.first, uint64_t{*index} * kExtentBlocks);
-    const uint64_t end = std::min(blocks.GetEnd(), uint64_t{*index + 1} * kExtentBlocks);
-    Roaring unpreserved;
-    for (uint64_t block = first; block < end; ++block) {
-      if (!IsPreserved(block)) unpreserved.add(block);
-    }
-    if (pacer_.CountWork(end - first)) co_await pacer_.Yield();
-    if (end - first == kExtentBlocks) {
+  for (auto index = extents.FindNextIndex(GetFirstExtentIndex(blocks));
+       index && *index < GetEndExtentIndex(blocks); index = extents.FindNextIndex(*index + 1)) {
+    const Roaring unpreserved = ListUnpreservedBlocks(*index, blocks);
+    if (pacer_.CountWork(std::min(blocks.count, kExtentBlocks))) co_await pacer_.Yield();
+    if (CoversExtent(blocks, *index)) {
       co_await LoadChecksums(unpreserved);
       if (TryAdoptExtent(*index, unpreserved)) {
         co_await editor_.WriteIndexes(kMaxUnwrittenEntries);
@@ -220,20 +264,53 @@ Task<> EntryPreserver::PreserveDiscard(BlockRange blocks) {
   }
 }
 
-// The dirty map hides the extent from reads until the discard is flushed, also after a crash.
-bool EntryPreserver::TryAdoptExtent(uint32_t logical_index, const Roaring& blocks) {
+Task<BlockRange> EntryPreserver::PreserveBeforeDiscard(BlockRange blocks) {
+  co_await SelectTarget();
+  const ExtentMap& extents = replica_.extents;
+  uint64_t step_block_count = 0;
+  for (auto index = extents.FindNextIndex(GetFirstExtentIndex(blocks));
+       index && *index < GetEndExtentIndex(blocks); index = extents.FindNextIndex(*index + 1)) {
+    if (step_block_count >= kDiscardStepBlocks) {
+      const uint64_t first = uint64_t{*index} * kExtentBlocks;
+      co_return BlockRange{first, static_cast<uint32_t>(blocks.GetEnd() - first)};
+    }
+    if (core_.region.GetChecksums().Find(extents.Find(*index)->extent) == nullptr)
+      step_block_count += kBlocksPerPageLoad;
+    const Roaring unpreserved = ListUnpreservedBlocks(*index, blocks);
+    if (pacer_.CountWork(kExtentBlocks)) co_await pacer_.Yield();
+    co_await LoadChecksums(unpreserved);
+    if (CoversExtent(blocks, *index) && !ListAdoptedEntries(*index, unpreserved).empty()) continue;
+    std::vector<BlockSource> sources = ListSources(unpreserved, {});
+    step_block_count += sources.size();
+    // Like an import, it leaves the reserved extents to the admitted entries.
+    const bool has_space =
+        co_await editor_.CopyBlocks(target_, std::move(sources), SnapshotEditor::Purpose::kImport);
+    if (!has_space) break;
+  }
+  co_return BlockRange();
+}
+
+std::vector<PreservedBlock> EntryPreserver::ListAdoptedEntries(uint32_t logical_index,
+                                                               const Roaring& blocks) {
   const MappedExtent& mapped = *replica_.extents.Find(logical_index);
   // A block that a peer has supplied is not located in the extent.
   if (mapped.pending_write_count > 0 || !mapped.is_checkpointed || !state_.supplied_blocks.empty())
-    return false;
+    return {};
   std::vector<PreservedBlock> entries;
   for (const uint32_t block : blocks) {
     const PreservedBlock entry = LocateBlock(block).entry;
     if (entry.HasData()) entries.push_back(entry);
   }
-  if (entries.size() < SnapshotEditor::kMinAdoptedBlocks ||
-      !editor_.AdoptExtent(target_, mapped.extent, entries,
-                           SnapshotEditor::Purpose::kPreservation)) {
+  if (entries.size() < SnapshotEditor::kMinAdoptedBlocks) return {};
+  return entries;
+}
+
+// The dirty map hides the extent from reads until the discard is flushed, also after a crash.
+bool EntryPreserver::TryAdoptExtent(uint32_t logical_index, const Roaring& blocks) {
+  const MappedExtent& mapped = *replica_.extents.Find(logical_index);
+  const std::vector<PreservedBlock> entries = ListAdoptedEntries(logical_index, blocks);
+  if (entries.empty() || !editor_.AdoptExtent(target_, mapped.extent, entries,
+                                              SnapshotEditor::Purpose::kPreservation)) {
     return false;
   }
   core_.loop.CountEvent("store.snapshot_extent_adopted");
@@ -243,11 +320,8 @@ bool EntryPreserver::TryAdoptExtent(uint32_t logical_index, const Roaring& block
   return true;
 }
 
-Task<> EntryPreserver::CopyPendingBlocks() {
-  if (std::exchange(pending_count_, 0) == 0) co_return;
-  const Roaring written_blocks = std::exchange(written_blocks_, Roaring());
-  const Roaring blocks = written_blocks | std::exchange(discarded_blocks_, Roaring());
-  co_await LoadChecksums(blocks);
+std::vector<BlockSource> EntryPreserver::ListSources(const Roaring& blocks,
+                                                     const Roaring& written_blocks) {
   std::vector<BlockSource> sources;
   for (const uint32_t block : blocks) {
     if (IsPreserved(block)) continue;  // Its extent was adopted.
@@ -255,6 +329,15 @@ Task<> EntryPreserver::CopyPendingBlocks() {
     if (source.entry.checksum != kHoleChecksum || written_blocks.contains(block))
       sources.push_back(std::move(source));
   }
+  return sources;
+}
+
+Task<> EntryPreserver::CopyPendingBlocks() {
+  if (std::exchange(pending_count_, 0) == 0) co_return;
+  const Roaring written_blocks = std::exchange(written_blocks_, Roaring());
+  const Roaring blocks = written_blocks | std::exchange(discarded_blocks_, Roaring());
+  co_await LoadChecksums(blocks);
+  std::vector<BlockSource> sources = ListSources(blocks, written_blocks);
   const uint64_t block_count = sources.size();
   const bool has_space = co_await editor_.CopyBlocks(target_, std::move(sources),
                                                      SnapshotEditor::Purpose::kPreservation);
@@ -274,6 +357,18 @@ Task<> EntryPreserver::CopyPendingBlocks() {
 }
 
 }  // namespace
+
+Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& replica,
+                                       BlockRange blocks) {
+  SnapshotState& state = editor.GetState();
+  if (state.deltas.empty() || replica.is_deleted) co_return BlockRange();
+  Roaring unmapped_extents;  // It stays empty.
+  EntryPreserver preserver(editor.GetCore(), replica, editor, unmapped_extents);
+  const BlockRange remaining_blocks = co_await preserver.PreserveBeforeDiscard(blocks);
+  state.supplied_blocks.clear();
+  state.awaited_snapshot_id = 0;
+  co_return remaining_blocks;
+}
 
 void SnapshotPreserver::AddReplica(ReplicaRecord& replica, uint64_t last_seq) {
   const auto [position, is_new] = replica_indexes_.try_emplace(&replica, replicas_.size());

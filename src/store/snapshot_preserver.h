@@ -11,6 +11,11 @@
 
 namespace walbd {
 
+// For a SnapshotEdit. Preserves the first of `blocks` that a discard of them would copy, as many as
+// one round may. Returns the remaining blocks, or none if the store has no spare extent.
+Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& replica,
+                                       BlockRange blocks);
+
 // The step before a flush round for replicas with snapshots (journal/snapshots.md). It copies the
 // blocks that the round's entries overwrite or discard, applies the replicas' SnapshotEdits, and
 // writes a checkpoint. That is an ordinary one, because the round has not yet taken its batches.

@@ -93,7 +93,7 @@ void StoredReplica::StartDeparture() {
   record_.is_departing = true;
 }
 
-bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
+bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool is_inherited) {
   const uint32_t cost = entry.GetCost();
   if (cost == 0) return true;
   if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
@@ -107,11 +107,18 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
              !record_.snapshots->TryAdmit(entry, record_.extents, core_.region)) {
     core_.loop.CountEvent("store.no_snapshot_space");
     if (entry.kind == EntryKind::kZero) LoadDiscardedPages(entry.blocks);
+  } else if (record_.snapshots && !is_inherited &&
+             !snapshots_.GetDiscardPreparer().PrepareEntry(entry)) {
+    // An inherited entry must not wait for a round, because the entries before it may be unable to
+    // commit without it.
+    core_.loop.CountEvent("store.discard_wait");
+    core_.journal.AddPendingCommits();
   } else if (entry.kind == EntryKind::kWrite &&
              !core_.region.CanMapExtents(record_.extents, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
   } else {
-    return (may_use_reserve && core_.throttle.FitsInReserve(cost)) ||
+    return (is_inherited && core_.device.IsWaitingForSpace() &&
+            core_.throttle.FitsInReserve(cost)) ||
            core_.throttle.TryAdmit(record_.throttle_account, cost);
   }
   core_.BlockReplica(record_);

@@ -42,10 +42,10 @@ class StoredReplica final : public ReplicaLog {
   bool IsSuspect() const override { return record_.settings.is_suspect; }
 
   bool TryAdmit(const LogEntry& entry) override {
-    return TryAdmitEntry(entry, /*may_use_reserve=*/false);
+    return TryAdmitEntry(entry, /*is_inherited=*/false);
   }
   bool TryAdmitInherited(const LogEntry& entry) override {
-    return TryAdmitEntry(entry, /*may_use_reserve=*/core_.device.IsWaitingForSpace());
+    return TryAdmitEntry(entry, /*is_inherited=*/true);
   }
   bool HasSpaceForAttach() const override {
     return !core_.device.IsWaitingForSpace() || core_.throttle.HasSpaceForAttach();
@@ -108,7 +108,7 @@ class StoredReplica final : public ReplicaLog {
  private:
   // Drops the observer and the requests, and every callback that has not run.
   void Invalidate();
-  bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
+  bool TryAdmitEntry(const LogEntry& entry, bool is_inherited);
   // A discard needs no snapshot space for its holes, once their checksum pages are in memory.
   void LoadDiscardedPages(BlockRange blocks);
   void UnpinCoveredExtents(const LogEntry& entry);

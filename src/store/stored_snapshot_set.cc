@@ -236,6 +236,9 @@ Task<> StoredSnapshotSet::DropBlocks(uint64_t snapshot_id) {
 
 Task<> StoredSnapshotSet::PrepareResync() {
   if (!replica_.snapshots || core_.header.GetFormatVersion() < kIdentityFormatVersion) co_return;
+  // No new delta can follow that of a resync, so a round would wait for the load of its index.
+  if (const SnapshotState& state = *replica_.snapshots; !state.deltas.empty())
+    std::ignore = co_await access_.LoadIndexes(DeltaList(1, state.GetOpenDelta()));
   co_await SubmitChange(&SnapshotEditor::PrepareResync);
 }
 

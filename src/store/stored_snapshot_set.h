@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "store/discard_preparer.h"
 #include "store/snapshot_access.h"
 #include "store/snapshot_merger.h"
 #include "store/snapshot_set.h"
@@ -18,6 +19,8 @@ class StoredSnapshotSet final : public SnapshotSet {
   void OnStateCreated() {
     if (replica_.snapshots && !core_.is_open_for_split) merger_.Start();
   }
+
+  DiscardPreparer& GetDiscardPreparer() { return discard_preparer_; }
 
   bool HasHadMarker() const override { return replica_.snapshots != nullptr; }
   uint64_t GetFlushedSeq() const override { return replica_.base.flushed_seq; }
@@ -65,6 +68,7 @@ class StoredSnapshotSet final : public SnapshotSet {
   ReplicaRecord& replica_;
   SnapshotAccess access_;
   SnapshotMerger merger_{access_};
+  DiscardPreparer discard_preparer_{access_};
 };
 
 }  // namespace walbd
