@@ -31,7 +31,8 @@ journal position by the time it knows its blocks. Two changes made both unnecess
 The round skips a superseded version only if no unflushed marker precedes the newer one. Without snapshots the flusher tests one
 pointer for each replica of a batch, and the append path two.
 
-A discard of a whole extent moves that extent to the delta, if three quarters of it are needed and no unflushed write refers to it.
+A discard of a whole extent moves that extent to the delta, if three quarters of it are needed and no unflushed write refers to it. The other blocks of a large discard
+are [copied before its admission](bugs/trim_after_snapshot_halts_shard.md).
 
 ## The index
 
@@ -44,7 +45,7 @@ A discard of a whole extent moves that extent to the delta, if three quarters of
 
 An entry has the block's hash, so snapshot extents use no checksum pages and move between shards with the checkpoint record. The
 price is one more read for each index page of a snapshot read, and at least two extents for each delta that has data. After a
-restart the flusher loads the last delta's index, 1/256 of its data, before the replica's first overwrite.
+restart the last delta's index, 1/256 of its data, is loaded [outside the flush rounds](bugs/snapshot_index_load_halts_shard.md).
 
 Deleting a later snapshot merges its delta into the previous one, an extent at a time. The target's entries take precedence, so no step
 changes a read, and a crash needs no cursor.

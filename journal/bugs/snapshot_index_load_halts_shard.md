@@ -1,6 +1,6 @@
 # Loading a snapshot index halts its shard
 
-Status: open
+Status: fixed
 
 Found by a model that tested the system at its limits.
 
@@ -12,14 +12,14 @@ neighbor writes at depth 128, and the volume writes one block. Expected: the nei
 restart. Observed: the neighbor falls from 130,000 writes/s to 0, and completes nothing for 0.34 to 0.51 s (without the trigger: 2 ms). That
 is for 12.6 million entries on tmpfs. A shard with six rewritten volumes of 100 GiB has 12 times as many (not run).
 
-**Cause.** `EntryPreserver::SelectTarget` (`src/store/snapshot_preserver.cc`) loads the whole index of the last delta at the first write,
-inside the shard's only flush round (`src/store/flusher.cc`). No journal space is freed meanwhile.
+**Cause.** The flusher loaded the whole index of the open delta at the volume's first write, inside the shard's only round.
 
-**Related.** A move between shards drops the loaded index too. [trim_after_snapshot_halts_shard](trim_after_snapshot_halts_shard.md) blocks
-the same round.
+**Fix.** If that index has more than 64 pages, the flusher starts a new delta instead, as it already did after an unreadable index. The older delta's entries take
+precedence, and the merger loads its index and joins the two outside the rounds. No write waits, and the fix also covers the entries that a crash left in the journal, which
+a load ahead of admission would not. No delta can follow that of a resync, so a resync loads the index before it starts.
 
-**Attempts.** None. An untried fix: load the last index in the background when the replica opens, and spill or delay only that replica's
-entries until then.
+**Cost.** Until the index is loaded, the store copies blocks that the snapshot already has. The merge frees them.
 
-**Test.** `tests/reproductions/limits/snapshot_index_load_halts_shard.py` is expected to fail. It writes 2 GiB, and limits the read rate of
-the disks instead.
+**What remains.** The round still waits for the load on a store without space for those copies, and after a restart in the middle of a resync.
+
+**Test.** `IndexLoadTest.*`. Without the fix, the neighbor's highest latency is 2.9 s, against a limit of 0.4 s.

@@ -1,6 +1,6 @@
 # A discard after a snapshot halts its shard
 
-Status: open
+Status: fixed
 
 Found by a model that tested the system at its limits.
 
@@ -13,16 +13,21 @@ in which writes make the stores preserve the same 700 MiB (longest stall 7 ms). 
 completes nothing for 3.4 to 3.6 s. The store logs `waits for admission to the journal, which is 87% unflushed`. By the code, each further
 GiB of a discard repeats it.
 
-**Cause.** A discard of up to 1 GiB is one entry that costs the throttle one block, and `SnapshotState::TryAdmit`
-(`src/store/snapshot_state.cc`) limits only the charge before it. `Flusher::RunRound` (`src/store/flusher.cc`) awaits `preserver.Run()`
-before it flushes any replica, so `PreserveDiscard` (`src/store/snapshot_preserver.cc`) copies the whole range, 1 MiB at a time, while the
-shard frees no journal space and reports no progress to the throttle.
+**Cause.** A discard of up to 1 GiB is one entry, and admission limited only the charge before it. The shard's only flush round copied the whole
+range before it freed any journal space. The same round loaded the checksum pages of small discards one at a time.
 
-**Related.** `FreeEmptyExtents` (`src/store/flush_execution.cc`) loads the checksum page of each discarded extent serially inside the round,
-also without a charge.
+**Fix.** `DiscardPreparer` refuses a discard with a charge above 16 MiB until the flusher has copied its blocks, about 4 MiB in each round. A block that
+the open delta lacks has not changed since the delta began, so an early copy is correct even if the discard is never appended. The round of the discard then only adopts whole
+extents. A write into the discard's range waits until the discard is flushed, because it would turn an adoption into a copy of 4 MiB. A round loads 32 checksum pages at a time.
 
-**Attempts.** None. An untried fix: preserve a large discard over several rounds, or split discards by their charge, and charge the throttle
-for the copies.
+| Rejected option | Why |
+|---|---|
+| The writer splits discards | Gateways of release 0.4 and replays would still send whole ones |
+| The flusher spills the discard until it is preserved | A spilled entry loses its commit mark with the journal, so a crash would lower the stable seq |
 
-**Test.** `tests/reproductions/limits/trim_after_snapshot_halts_shard.py` is expected to fail. It uses a smaller discard, smaller journals
-and slower disks.
+**Cost.** The discard, and the volume's later writes, wait for the copy: 7 s for 700 MiB at 100 MiB/s. Before, they went on until the journal was full or the next discard came.
+A write into the range of a large discard waits for one round, up to 100 ms.
+
+**What remains.** Small discards can still make a round copy 80 MiB for one volume. An entry that a new writer inherits is admitted unprepared, because the marker before it may be unable to commit without it.
+
+**Test.** `RoundWorkTest.*`. Without the fix, the neighbor's highest latency in three of them is 1.6 to 2.5 s, against a limit of 0.4 s.
