@@ -248,11 +248,15 @@ def measure_sustained_rate(context: Context, row: Row) -> Measurement:
     """Holds one rate from a cold start, in steps of a minute, and reports the worst figures."""
     write_rate = context.write_rate or SUSTAINED_WRITE_RATE
     step_count = math.ceil(context.duration_seconds / SUSTAINED_STEP_SECONDS)
-    context = replace(context, write_rate=write_rate, warmup_seconds=0)
+    context = replace(context, write_rate=write_rate)
     with start_full_node(context, row) as node:
         node.wrap_journal()
         node.restart()
-        node.load.context = replace(context, duration_seconds=context.duration_seconds / step_count)
+        # The volumes attach again during this warm-up.
+        node.load.context = replace(context, duration_seconds=0.1)
+        node.load.measure(write_rate)
+        node.load.context = replace(context, warmup_seconds=0,
+                                    duration_seconds=context.duration_seconds / step_count)
         steps = [measure_sustained_step(node, write_rate, index) for index in range(step_count)]
         result = Measurement(
             {name: max(step.metrics[name] for step in steps) for name in steps[0].metrics},
