@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/checksum.h"
@@ -278,14 +279,16 @@ Task<BlockRange> EntryPreserver::PreserveBeforeDiscard(BlockRange blocks) {
       step_block_count += kBlocksPerPageLoad;
     const Roaring unpreserved = ListUnpreservedBlocks(*index, blocks);
     if (pacer_.CountWork(kExtentBlocks)) co_await pacer_.Yield();
-    co_await LoadChecksums(unpreserved);
-    if (CoversExtent(blocks, *index) && !ListAdoptedEntries(*index, unpreserved).empty()) continue;
+    const bool are_loaded = co_await LoadRegionChecksums(core_, replica_, unpreserved);
+    if (!are_loaded ||
+        (CoversExtent(blocks, *index) && !ListAdoptedEntries(*index, unpreserved).empty()))
+      continue;
     std::vector<BlockSource> sources = ListSources(unpreserved, {});
     step_block_count += sources.size();
-    // Like an import, it leaves the reserved extents to the admitted entries.
-    const bool has_space =
-        co_await editor_.CopyBlocks(target_, std::move(sources), SnapshotEditor::Purpose::kImport);
-    if (!has_space) break;
+    // Like a merge, it takes no extent of the admitted entries, and fails after a read error. The
+    // discard's round then preserves the blocks.
+    std::ignore =
+        co_await editor_.CopyBlocks(target_, std::move(sources), SnapshotEditor::Purpose::kMerge);
   }
   co_return BlockRange();
 }
@@ -362,12 +365,12 @@ Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& re
                                        BlockRange blocks) {
   SnapshotState& state = editor.GetState();
   if (state.deltas.empty() || replica.is_deleted) co_return BlockRange();
-  Roaring unmapped_extents;  // It stays empty.
-  EntryPreserver preserver(editor.GetCore(), replica, editor, unmapped_extents);
-  const BlockRange remaining_blocks = co_await preserver.PreserveBeforeDiscard(blocks);
-  state.supplied_blocks.clear();
-  state.awaited_snapshot_id = 0;
-  co_return remaining_blocks;
+  // Both stay empty, because the step changes no extent of the replica.
+  Roaring unmapped_extents;
+  std::vector<ChecksumUpdate> checksum_updates;
+  ExtentRelocator relocator(editor.GetCore(), checksum_updates, unmapped_extents);
+  EntryPreserver preserver(editor.GetCore(), replica, editor, unmapped_extents, relocator);
+  co_return co_await preserver.PreserveBeforeDiscard(blocks);
 }
 
 void SnapshotPreserver::AddReplica(ReplicaRecord& replica, uint64_t last_seq) {

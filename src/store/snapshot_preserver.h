@@ -12,7 +12,8 @@
 namespace walbd {
 
 // For a SnapshotEdit. Preserves the first of `blocks` that a discard of them would copy, as many as
-// one round may. Returns the remaining blocks, or none if the store has no spare extent.
+// one round may. Returns the remaining blocks. It skips an extent that it cannot read or has no
+// space for.
 Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& replica,
                                        BlockRange blocks);
 
