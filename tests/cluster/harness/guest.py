@@ -30,8 +30,10 @@ export QEMU_MODULE_DIR=$libraries/qemu
 exec -a qemu-system-x86_64 $libraries/ld-linux-x86-64.so.2 --library-path $libraries \\
   $root/bin/qemu-system-x86_64 -L $root/share/qemu -L $root/share/seabios "$@"
 """
-# The timer check fails when the host is too busy to deliver interrupts on time.
-_KERNEL_COMMAND_LINE = "console=ttyS0 loglevel=5 panic=-1 no_timer_check cryptomgr.notests"
+# The timer check fails when the host is too busy to deliver interrupts on time. QEMU 10 can abort
+# if one processor maps PCI devices while another runs, so the init script starts the second.
+_KERNEL_COMMAND_LINE = ("console=ttyS0 loglevel=5 panic=-1 no_timer_check cryptomgr.notests "
+                        "maxcpus=1")
 _MODULES = ("virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev",
             "virtio_pci", "virtio_blk")
 _PROGRAM_PATH = "/usr/bin:/usr/sbin:/bin:/sbin"
@@ -49,6 +51,7 @@ mount -t sysfs none /sys
 mkdir /dev/shm
 mount -t tmpfs none /dev/shm
 for module in {" ".join(_MODULES)}; do insmod /modules/$module.ko; done
+echo 1 >/sys/devices/system/cpu/cpu1/online || exit
 exec 3<>/dev/ttyS1
 stty raw -echo <&3
 echo ready >&3
