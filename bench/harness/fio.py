@@ -32,14 +32,18 @@ def run_fio(jobs: Sequence[Job], while_running: Callable[[], None] = lambda: Non
     return reports
 
 
+def build_timing_options(warmup_seconds: float, duration_seconds: float) -> Job:
+    return {"randrepeat": 0, "refill_buffers": 1, "time_based": 1,
+            "ramp_time": f"{warmup_seconds * 1000:.0f}ms",
+            "runtime": f"{duration_seconds * 1000:.0f}ms", "group_reporting": 1}
+
+
 def build_client_job(load: Load, warmup_seconds: float, duration_seconds: float) -> Job:
     return {
         "rw": "rw" if load.pattern == "sequential" else "randrw", "rwmixread": load.read_percent,
         "random_distribution": "zipf:1.1" if load.pattern == "zipf" else "random",
         "bs": load.block_size, "iodepth": load.depth, "size": load.volume_mib * MIB,
-        "norandommap": 1, "randrepeat": 0, "refill_buffers": 1, "time_based": 1,
-        "ramp_time": f"{warmup_seconds * 1000:.0f}ms",
-        "runtime": f"{duration_seconds * 1000:.0f}ms", "group_reporting": 1}
+        "norandommap": 1, **build_timing_options(warmup_seconds, duration_seconds)}
 
 
 def extract_metrics(report: Json) -> dict[str, float]:

@@ -10,7 +10,8 @@ from .load_generator import build_volume_options, extract_metrics, run_on_null_s
 from .model import Context, Load, Measurement, Row
 from .processes import run_command
 from .steady_state import (add_cluster_conditions, add_cpu_metrics, build_checked_options,
-                           compute_prefill_passes, measure_load, prefill_volumes, verify_replicas)
+                           compute_prefill_passes, list_attached_samples, measure_load,
+                           prefill_volumes, verify_replicas)
 
 SWEEP_RATE_FRACTIONS = (0.1, 0.3, 0.5, 0.7, 0.9)
 
@@ -138,10 +139,8 @@ def measure_with_fio_client(context: Context, row: Row) -> Measurement:
             metrics, cores = fio.run_client(context, row.load, engines, process_ids)
         measurement = Measurement(metrics=metrics)
         add_cpu_metrics(measurement, cores, process_ids)
-        # A volume is briefly degraded while a client attaches it.
-        attached_time = first_status.monotonic_seconds + max(context.warmup_seconds, 2)
-        add_cluster_conditions(measurement, first_status, [
-            sample for sample in samples if sample.monotonic_seconds >= attached_time])
+        add_cluster_conditions(measurement, first_status,
+                               list_attached_samples(context, first_status, samples))
         verify_replicas(cluster, measurement)
     return measurement
 

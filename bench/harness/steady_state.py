@@ -99,6 +99,13 @@ def add_cluster_conditions(measurement: Measurement, first_status: StatusSample,
     measurement.details["unhealthy_samples"] = unhealthy_samples
 
 
+def list_attached_samples(context: Context, first_status: StatusSample,
+                          samples: Sequence[StatusSample]) -> list[StatusSample]:
+    """Omits the start of a client, because a volume is briefly degraded while it is attached."""
+    attached_time = first_status.monotonic_seconds + max(context.warmup_seconds, 2)
+    return [sample for sample in samples if sample.monotonic_seconds >= attached_time]
+
+
 def compute_store_metrics(first: StatusSample, last: StatusSample) -> dict[str, float]:
     def sum_increase(*counters: str) -> int:
         return sum(last.stores[name][counter] - first.stores[name][counter]

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
-from . import impairments, neighbors, tails
+from . import databases, impairments, neighbors, tails
 from .cluster import NODE_NAMES
 from .impairments import IMPAIRED_NODE, Impairment, run_in_private_network
 from .model import Load, Row, Scenario, Target, Topology
@@ -16,6 +16,10 @@ TWICE_THE_CONTROL = (Target("p99_over_control", maximum=2), *TAILS)
 STALL = (Target("stall_over_control_ms", maximum=20), Target("longest_stall_ms"),
          Target("control_stall_ms"), Target("rate_over_control"), *TAILS)
 LINK_BITS_PER_SECOND = 10**9
+DATABASE_LOAD = Load(volume_count=8, volume_mib=512, depth=256)
+DATABASE_TARGETS = (Target("log_write_p99_ms", maximum=20),
+                    Target("separate_log_write_p99_ms", maximum=20), Target("log_write_p99.9_ms"),
+                    Target("page_write_p99_ms"), Target("page_write_mib_per_second"))
 
 
 @dataclass(frozen=True)
@@ -125,4 +129,8 @@ def build_neighbor_rows() -> list[Row]:
         *(Row(f"tail-{name}", f"A quiet volume during another's {name}",
               partial(neighbors.measure_beside_removal, name == "discard"),
               (*TWICE_THE_CONTROL, Target("seconds")), QUIET_LOAD, disk)
-          for name in ("delete", "discard"))]
+          for name in ("delete", "discard")),
+        *(Row(f"tail-databases{suffix}", "Eight databases' logs beside their checkpoints",
+              databases.measure_logs_beside_checkpoints, DATABASE_TARGETS, DATABASE_LOAD,
+              replace(own, medium=medium, gateway_count=2))
+          for suffix, medium in (("", "tmpfs"), ("-loop", "loop"), ("-disk", "disk")))]

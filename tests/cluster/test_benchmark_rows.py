@@ -31,7 +31,8 @@ def run_row(executable, directory):
         assert not result["conditions"]["defined_size"]
         load_conditions = () if name.startswith("tail-") else ("connection_per_volume",
                                                                "all_processes_counted")
-        for condition in ("reads_verified", *load_conditions):
+        read_conditions = () if name == "tail-databases" else ("reads_verified",)  # It only writes.
+        for condition in (*read_conditions, *load_conditions):
             assert result["conditions"][condition], condition
         is_one_node = name.startswith(("node-", "full-node-"))
         assert is_one_node or result["conditions"]["replicas_identical"]
@@ -143,7 +144,7 @@ def test_connections_of_a_gateway_to_each_store(new_cluster, options, expected_c
 
 @pytest.mark.parametrize("name, metric", [
     ("tail-bulk-read", "bulk_mib_per_second"), ("tail-overload-writes", "rate_over_peak"),
-    ("tail-overload-reads", "rate_over_peak"),
+    ("tail-overload-reads", "rate_over_peak"), ("tail-databases", "log_write_p99_ms"),
     pytest.param("tail-slow-30", "p99_over_control", marks=pytest.mark.root),
     pytest.param("tail-cut-off", "control_stall_ms", marks=pytest.mark.root)])
 def test_tail_row_reports_its_metric_and_checks_the_data(run_row, name, metric):
