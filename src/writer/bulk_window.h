@@ -36,6 +36,8 @@ class BulkWindow {
   uint64_t GetFreeBlocks(uint64_t cost_blocks, uint64_t in_flight_blocks) {
     return cost_blocks < kBulkBlocks ? UINT64_MAX : GetFreeBulkBlocks(in_flight_blocks);
   }
+  // Whether the store of a member serves small requests, of any volume.
+  bool HasSmallNeighbors() const;
   // False if RecordCompletion has no effect.
   bool IsActive() const { return is_active_; }
   void RecordCompletion(uint64_t cost_blocks, TimePoint send_time) {
@@ -51,7 +53,6 @@ class BulkWindow {
     bool was_window_full = false;
   };
 
-  bool HasSmallNeighbors() const;
   double GetCurrentWindowBlocks() const;
   uint64_t GetFreeBulkBlocks(uint64_t in_flight_blocks);
   void RecordPieceCompletion(TimePoint send_time);

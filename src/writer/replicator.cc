@@ -38,6 +38,7 @@ Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
       on_stopped_(std::exchange(options.on_stopped, nullptr)),
       options_(std::move(options)),
       layout_(options_.layout),
+      commit_window_(kMaxUncommittedBlocks),
       third_copy_delay_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
       reads_(loop_, layout_, members_, marks_, third_copy_delay_),
       ownership_(loop_, layout_, members_, options_),
@@ -287,11 +288,23 @@ void Replicator::AdvanceCommit() {
     for (const auto& member : members_) member->ExpediteMarks();
   }
   if (quorum_seq >= window_.GetLastResentSeq()) reads_.SetEnabled(true);
-  for (uint64_t seq = window_.GetCompletedSeq() + 1; bulk_window_.IsActive() && seq <= quorum_seq;
-       ++seq) {
-    bulk_window_.RecordCompletion(window_.GetCost(seq - 1, seq), window_.GetNumberingTime(seq));
-  }
+  RecordCommits(quorum_seq);
   window_.CompleteThrough(quorum_seq, loop_.GetTime());
+}
+
+void Replicator::RecordCommits(uint64_t commit_seq) {
+  const TimePoint now = loop_.GetTime();
+  const uint64_t completed_seq = window_.GetCompletedSeq();
+  // An epoch's start, and the entries that it resends, have waited for the attach.
+  if (completed_seq >= window_.GetLastResentSeq()) {
+    commit_window_.RecordCommit(window_.GetNumberingTime(commit_seq),
+                                window_.GetCost(completed_seq, window_.GetLastSeq()), now);
+  }
+  if (!bulk_window_.IsActive() && !sequential_writes_) return;
+  for (uint64_t seq = completed_seq + 1; seq <= commit_seq; ++seq) {
+    bulk_window_.RecordCompletion(window_.GetCost(seq - 1, seq), window_.GetNumberingTime(seq));
+    if (sequential_writes_) sequential_writes_->RecordCommit(window_.GetRequest(seq).entry, now);
+  }
 }
 
 // The gateway refuses writes once it knows the setting. These had passed that check before.
@@ -428,16 +441,10 @@ void Replicator::NumberEntries() {
     if (IsLagging(*member, now)) pacer_.RecordLag(member->IsNearlyEqual(), now);
   }
   while (window_.CountUnnumbered() > 0) {
-    const uint64_t uncommitted_blocks =
-        window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq());
-    if (uncommitted_blocks >= kMaxUncommittedBlocks) return;
-    const std::optional<size_t> index = space_gate_.SelectNextEntry();
-    if (!index) return;
-    const uint64_t cost_blocks = window_.GetNextCost(*index);
-    const uint64_t free_blocks =
-        std::min(kMaxUncommittedBlocks - uncommitted_blocks,
-                 bulk_window_.GetFreeBlocks(cost_blocks, uncommitted_blocks));
-    if (free_blocks == 0) return;
+    const auto selection = SelectNextEntry();
+    if (!selection) return;
+    const auto [index, free_blocks] = *selection;
+    const uint64_t cost_blocks = window_.GetNextCost(index);
     if (pacer_.IsActive(now)) {
       const uint64_t waiting_blocks = std::min(window_.GetUnnumberedCost(), free_blocks);
       const Duration delay = pacer_.TryAdmit(cost_blocks, waiting_blocks, now);
@@ -446,9 +453,37 @@ void Replicator::NumberEntries() {
         return send_timer_.StartOrKeepEarlier(delay);
       }
     }
-    window_.NumberNext(attacher_.GetEpoch().epoch, now, *index);
-    space_gate_.OnEntryNumbered(window_.GetRequest(window_.GetLastSeq()).entry);
+    window_.NumberNext(attacher_.GetEpoch().epoch, now, index);
+    const LogEntry& entry = window_.GetRequest(window_.GetLastSeq()).entry;
+    space_gate_.OnEntryNumbered(entry);
+    if (sequential_writes_) sequential_writes_->RecordNumbering(entry, index > 0);
   }
+}
+
+std::optional<std::pair<size_t, uint64_t>> Replicator::SelectNextEntry() {
+  const uint64_t completed_seq = window_.GetCompletedSeq();
+  const uint64_t uncommitted_blocks = window_.GetCost(completed_seq, window_.GetLastSeq());
+  if (uncommitted_blocks >= kMaxUncommittedBlocks) return std::nullopt;
+  const std::optional<size_t> index = space_gate_.SelectNextEntry();
+  if (!index) return std::nullopt;
+  uint64_t free_blocks =
+      std::min(kMaxUncommittedBlocks - uncommitted_blocks,
+               bulk_window_.GetFreeBlocks(window_.GetNextCost(*index), uncommitted_blocks));
+  // Only small requests gain from a short queue.
+  if (bulk_window_.HasSmallNeighbors()) {
+    free_blocks = std::min(free_blocks, commit_window_.GetFreeBlocks(uncommitted_blocks));
+  }
+  if (free_blocks == 0 && !sequential_writes_) {
+    sequential_writes_ = std::make_unique<SequentialWriteTracker>();
+  }
+  const bool is_queue_delayed = free_blocks == 0 || pacer_.IsActive(loop_.GetTime());
+  if (is_queue_delayed && sequential_writes_ && !space_gate_.IsSelecting()) {
+    if (const std::optional<size_t> passing = sequential_writes_->FindWaitingWrite(window_)) {
+      return std::pair(*passing, std::max(free_blocks, window_.GetNextCost(*passing)));
+    }
+  }
+  if (free_blocks == 0) return std::nullopt;
+  return std::pair(*index, free_blocks);
 }
 
 void Replicator::SendCatchUp(MemberSession& member) {

@@ -1,17 +1,21 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "io/event_loop.h"
 #include "writer/attacher.h"
 #include "writer/bulk_window.h"
+#include "writer/commit_window.h"
 #include "writer/direct_writer.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
 #include "writer/ownership_proposer.h"
 #include "writer/read_dispatcher.h"
+#include "writer/sequential_write_tracker.h"
 #include "writer/space_gate.h"
 #include "writer/third_copy_delay.h"
 #include "writer/witness_keeper.h"
@@ -25,7 +29,7 @@ inline constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
 // A volume of whole blocks: numbers entries, sends them to every member and commits them by quorum.
 //
 // Overlapping entries take effect in the order of the Append calls, and others too unless the
-// SpaceGate holds one. Only an entry of the writer's own epoch
+// SpaceGate or a window holds one. Only an entry of the writer's own epoch
 // commits by counting. After attaching again, the entries that were waiting for a quorum are sent
 // again in order, except those that the adopted log holds. Its history may be too short to show
 // which. The blocks then pass through older values, so reads wait until the resent entries commit.
@@ -51,6 +55,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   // if the volume is read-only before the entry is sent.
   void Append(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false) {
     if (watch_) watch_->RecordWrite(entry.blocks);
+    if (sequential_writes_) sequential_writes_->RecordAppend(entry);
     window_.Push(std::move(entry), std::move(done), is_patch);
     send_timer_.Defer();
   }
@@ -96,6 +101,11 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void SendEntries();
   void NumberMarker();
   void NumberEntries();
+  // Returns the index of the unnumbered entry that goes next, and the blocks that the windows allow
+  // from it on. Returns nullopt if every entry must wait.
+  std::optional<std::pair<size_t, uint64_t>> SelectNextEntry();
+  // Reports the entries up to `commit_seq`, which are about to complete, to the windows.
+  void RecordCommits(uint64_t commit_seq);
   void StartPacingPhase(TimePoint now);
   bool IsLagging(const MemberSession& member, TimePoint now);
   void TrimWindow();
@@ -119,6 +129,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   bool has_paced_in_phase_ = false;
   MemberSessions members_;
   BulkWindow bulk_window_{loop_, members_, [this] { OnSendTimer(); }};
+  CommitWindow commit_window_;
+  std::unique_ptr<SequentialWriteTracker> sequential_writes_;  // Null until a window has been full.
   SpaceGate space_gate_{loop_, layout_, members_, window_, [this] { OnSendTimer(); }};
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;

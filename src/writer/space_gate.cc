@@ -35,9 +35,13 @@ bool SpaceGate::IsActive() const {
       members_, [](const auto& member) { return member->GetProgress().is_low_on_space; });
 }
 
+bool SpaceGate::IsSelecting() const {
+  return IsActive() || std::ranges::any_of(members_, &MemberSession::IsWriteOnly);
+}
+
 std::optional<size_t> SpaceGate::SelectNextEntry() const {
+  if (!IsSelecting()) return 0;
   const bool has_write_only_member = std::ranges::any_of(members_, &MemberSession::IsWriteOnly);
-  if (!has_write_only_member && !IsActive()) return 0;
   // Without a quorum the write enters the log, where a resyncing member notices that it waits. But
   // the next epoch's start would commit it with the vote of a write-only member.
   const bool has_quorum =

@@ -23,6 +23,8 @@ class SpaceGate {
 
   // Returns the index, among the unnumbered entries, of one that may be numbered.
   std::optional<size_t> SelectNextEntry() const;
+  // False if any unnumbered entry may be numbered.
+  bool IsSelecting() const;
   void OnEntryNumbered(const LogEntry& entry);
   // Asks the members for the extents of the unnumbered writes.
   void RequestSpace();
