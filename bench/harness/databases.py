@@ -5,7 +5,7 @@ from itertools import cycle
 
 from . import fio
 from .cluster import Cluster, start_cluster
-from .model import MIB, Context, Load, Measurement, Row
+from .model import MIB, Context, Measurement, Row
 from .steady_state import (add_cluster_conditions, compute_prefill_passes, list_attached_samples,
                            prefill_volumes, verify_replicas)
 
@@ -30,11 +30,11 @@ def build_job_group(context: Context, uris: list[str], job: fio.Job) -> list[fio
 
 def measure_logs_beside_checkpoints(context: Context, row: Row) -> Measurement:
     """Each database has a log on the volume of its pages, and another on a separate volume."""
-    load: Load = row.load
+    load = row.load
     log_mib = max(1, int(load.volume_mib * LOG_FRACTION))
-    log_job = {**LOG_JOB, "size": log_mib * MIB}
-    checkpoint_job = {**CHECKPOINT_JOB, "iodepth": load.depth, "offset": log_mib * MIB,
-                      "size": (load.volume_mib - log_mib) * MIB}
+    log_job: fio.Job = {**LOG_JOB, "size": log_mib * MIB}
+    checkpoint_job: fio.Job = {**CHECKPOINT_JOB, "iodepth": load.depth, "offset": log_mib * MIB,
+                               "size": (load.volume_mib - log_mib) * MIB}
     with start_cluster(context, row.topology) as cluster:
         volumes = cluster.create_volumes(load)
         log_volumes = cluster.create_volumes(replace(load, volume_mib=log_mib))
