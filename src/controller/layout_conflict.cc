@@ -55,6 +55,17 @@ void MergeCloneSettings(const std::vector<VolumeLayout>& layouts, CloneSettings&
   }
 }
 
+// Adds the snapshots of `layout`, which may have been confirmed. The record's deletion may have
+// been confirmed too, and stands unless `layout` may have led to a clone of that snapshot.
+void AdoptSnapshots(const VolumeLayout& layout, uint64_t deleted_snapshot_id,
+                    SnapshotSettings& merged) {
+  for (const SnapshotRecord& snapshot : layout.settings.snapshots.records) {
+    if (snapshot.id != deleted_snapshot_id || layout.settings.clone.HasBeenCloned(snapshot.id)) {
+      merged.Adopt(snapshot);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
@@ -69,7 +80,6 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   // An import that any layout shows as complete is complete.
   successor.settings.is_importing = std::ranges::all_of(
       layouts, [](const VolumeLayout& layout) { return layout.settings.is_importing; });
-  // A snapshot that any layout lists may have been confirmed, unless a quorum has accepted another.
   const bool is_accepted = IsLayoutAccepted(volume, *safe_layout);
   SnapshotSettings& snapshots = successor.settings.snapshots;
   snapshots.EndRequest(snapshots.requested_id);
@@ -77,8 +87,7 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   for (const VolumeLayout& layout : layouts) {
     const SnapshotSettings& other = layout.settings.snapshots;
     snapshots.request_generation = std::max(snapshots.request_generation, other.request_generation);
-    if (is_accepted) continue;
-    for (const SnapshotRecord& snapshot : other.records) snapshots.Adopt(snapshot);
+    if (!is_accepted) AdoptSnapshots(layout, volume.record.deleted_snapshot_id, snapshots);
   }
   MergeCloneSettings(layouts, successor.settings.clone);
   std::erase_if(successor.settings.clone.cloned_snapshot_ids,

@@ -41,6 +41,7 @@ Task<Status> DeleteSnapshot(ClusterAccess cluster, std::string volume_name,
       snapshot_id = snapshot->id;
     }
     settings.Remove(snapshot_id);
+    record.deleted_snapshot_id = snapshot_id;
     return {};
   };
   const Result<VolumeLayout> layout = co_await UpdateRecord(cluster, volume_name, remove);

@@ -153,6 +153,9 @@ struct VolumeRecord {
   // If not empty, `revision` is of this name's key, which Catalog::UpdateVolume replaces with that
   // of `layout.name`. It is not encoded.
   std::string previous_name;
+  // The snapshot that the last DeleteSnapshot has removed, or 0. `layout` alone does not tell a
+  // deleted snapshot from one that a conflicting layout has added.
+  uint64_t deleted_snapshot_id = 0;
 
   bool operator==(const VolumeRecord&) const = default;
 };

@@ -201,6 +201,9 @@ Json FormatFields(const VolumeRecord& record) {
   for (const uint64_t replica_id : record.discarded_replica_ids) {
     json["discarded_replicas"].push_back(FormatId(replica_id));
   }
+  if (record.deleted_snapshot_id != 0) {
+    json["deleted_snapshot"] = FormatId(record.deleted_snapshot_id);
+  }
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -229,6 +232,9 @@ void ParseFields(JsonView json, VolumeRecord& record) {
     for (const JsonView id : ParseArray(*discarded)) {
       record.discarded_replica_ids.push_back(ParseId(id));
     }
+  }
+  if (const auto deleted = FindField(json, "deleted_snapshot")) {
+    record.deleted_snapshot_id = ParseId(*deleted);
   }
   if (const auto move = FindField(json, "move")) {
     record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};

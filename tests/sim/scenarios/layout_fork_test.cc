@@ -7,6 +7,7 @@
 #include "controller/attachment_admin.h"
 #include "controller/member_requests.h"
 #include "controller/settings_update.h"
+#include "controller/snapshot_admin.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "tests/sim/cluster/virtual_machine.h"
@@ -122,6 +123,25 @@ TEST_P(LayoutForkTest, ReplicaWithAConflictingLayoutRejoinsAndTheLargerSizePreva
   EXPECT_EQ(layout.settings.byte_limit, RateLimit());
   scenario.GetMemberNode(lost.members[1]).Kill();
   scenario.WriteBlock(client, layout.GetBlockCount() - 1);
+}
+
+TEST_P(LayoutForkTest, DeletionOfASnapshotOutlastsTheLossOfOneOfItsTwoReplicas) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  Simulation& simulation = scenario.GetSimulation();
+  CheckedVolume& volume = scenario.GetVolume();
+  ASSERT_TRUE(simulation.RunTask(CreateSnapshot(scenario.GetAdminAccess(), volume.name, "daily")));
+  scenario.RunFor(5s);
+  const VolumeLayout lost = MakeSuccessor(scenario);
+  scenario.GetControllers().front().Kill();
+  DeliverLayout(scenario, lost.members[0], lost);
+  scenario.GetMemberNode(lost.members[0]).Kill(KillMode::kCrash);
+  ASSERT_TRUE(simulation.RunTask(DeleteSnapshot(scenario.GetAdminAccess(), volume.name, "daily")));
+  scenario.GetMemberNode(lost.members[1]).Kill();
+  scenario.GetMemberNode(lost.members[1]).GetDisk().Wipe();
+  scenario.ClearFaults();
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.GetEventCount("controller.layout_conflict_resolved"), 1);
+  EXPECT_TRUE(scenario.GetLayout(volume).settings.snapshots.records.empty());
 }
 
 TEST_P(LayoutForkTest, ResizeFailsIfALaterLayoutOfTheReplicasUndoesIt) {

@@ -71,8 +71,9 @@ INSTANTIATE_TEST_SUITE_P(Cases, LayoutConflictTest, testing::ValuesIn(kCases),
 // Returns the settings that resolve a conflict in which the first `lost_count` members have
 // `lost_settings`, the next one has the record's, and any other is down.
 VolumeSettings ResolveSettings(VolumeSettings recorded_settings, VolumeSettings lost_settings,
-                               size_t lost_count) {
-  VolumeStatus volume{.record = {.layout = MakeLayout("VVV-")}};
+                               size_t lost_count, uint64_t deleted_snapshot_id = 0) {
+  VolumeStatus volume{
+      .record = {.layout = MakeLayout("VVV-"), .deleted_snapshot_id = deleted_snapshot_id}};
   VolumeLayout lost = volume.record.layout;
   volume.record.layout.settings = std::move(recorded_settings);
   lost.settings = std::move(lost_settings);
@@ -101,8 +102,18 @@ TEST(LayoutConflictSnapshotTest, DeletionStandsOnlyIfAQuorumHasAcceptedIt) {
   EXPECT_EQ(ResolveSettings(recorded, {}, /*lost_count=*/1), recorded);
 }
 
-// It is expected to fail: journal/bugs/deleted_snapshot_returns.md. The silent member had accepted
-// the deletion, and has since lost its disk.
+TEST(LayoutConflictSnapshotTest, RecordedDeletionStandsUnlessALayoutHasClonedTheSnapshot) {
+  VolumeSettings lost{.snapshots = {.records = {{.id = 7, .name = "daily"}}}};
+  EXPECT_EQ(ResolveSettings({}, lost, /*lost_count=*/1, /*deleted_snapshot_id=*/7),
+            VolumeSettings());
+  EXPECT_EQ(ResolveSettings({}, lost, /*lost_count=*/1, /*deleted_snapshot_id=*/9), lost);
+  EXPECT_EQ(ResolveSettings({}, lost, /*lost_count=*/2, /*deleted_snapshot_id=*/7), lost);
+  lost.clone.cloned_snapshot_ids = {7};
+  EXPECT_EQ(ResolveSettings({}, lost, /*lost_count=*/1, /*deleted_snapshot_id=*/7), lost);
+}
+
+// It is expected to fail: journal/bugs/deleted_snapshot_returns.md. etcd has lost the deletion. The
+// silent member had accepted it, and has since lost its disk.
 TEST(LayoutConflictSnapshotTest, DeletionOutlastsTheLossOfOneOfItsHolders) {
   const VolumeSettings recorded{.snapshots = {.records = {{.id = 7, .name = "daily"}}}};
   const VolumeSettings resolved = ResolveSettings(recorded, {}, /*lost_count=*/1);
