@@ -16,7 +16,7 @@ None was measured. The costs are counts for 2,000 nodes with four stores each.
 |---|---|
 | Each process saves the last etcd revision that it saw | A restored etcd passes that revision again within seconds, at 2,000 progress transactions a second. |
 | One counter in etcd | A restored etcd that advances it twice hides the loss from a witness that was down. So each epoch has a random id, and a key that stays. |
-| An epoch for each deletion | 8,000 store header writes for each deletion, and all deletions contend for one key. |
+| An epoch for each deletion | 8,000 store header writes for each deletion, and all deletions contend for one key. Only one that [a quorum misses](bugs/deleted_volume_returns.md) opens an epoch. |
 | A counter for each witness, which it writes to etcd | A store that is cut off from etcd cannot witness a tombstone, and each epoch costs 8,000 transactions. |
 | The list of stores on every store | 64 KiB on each. A count and a digest of the node names decide the same question in 16 bytes, but cannot name an unregistered node. |
 | Unconfirmed after every restart of etcd | A power cut with one node down would need an operator. |

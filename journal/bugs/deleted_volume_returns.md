@@ -22,17 +22,22 @@ collector keeps written replicas that an operator had written off. An original t
 has not seen. The commit seq of the deletion is compared with the end of a replica's log, because a later write can reuse the seq of an uncommitted entry, and can be
 acknowledged before the replica knows that it is committed.
 
+**More witnesses.** Only three stores and a running controller knew of a deletion. One that a quorum of the members misses is the only kind after which the volume can serve again, so it now opens a
+catalog epoch in its transaction, which every store, gateway and controller saves. That costs each store one header write, and only `--ignore-unreachable` or two lost stores cause it.
+Letting every gateway watch the tombstones was rejected, because each deletion would then cause a synced write on each host.
+
 **What remains.**
 
-- etcd is lost while a deletion is pending and has reached no store. *Proof:* the deletion has changed only etcd, so after the loss every disk is that of a
-  cluster in which the volume was never deleted, and that volume must be restored. Refusing such a deletion would leave a volume whose nodes are gone
+- etcd is lost while a deletion is pending and has reached no store. *Proof:* the deletion has changed only etcd, so after the loss every store is that of a
+  cluster in which the volume was never deleted, and that volume must be restored. The epoch that a gateway or a controller has saved shows a loss, but not of which volume. Refusing such a deletion would leave a volume whose nodes are gone
   undeletable. It needs `--ignore-unreachable`, and the command says that it is pending.
-- A deleted volume is listed while all stores with its tombstone are down, if every controller has restarted since the deletion. A controller that runs through both reports the
-  loss. Otherwise, if the name was reused, a client that gives no volume id reads the deleted volume. This is no proof: a gateway that has served the new volume could tell.
+- A deleted volume is listed while all stores with its tombstone are down, if no running process has seen the deletion. If a quorum of its members had missed the deletion and its name was reused, a client that gives no volume id then reads the
+  deleted volume. The [proof for a lost recovery](known6a_restore_after_recovery.md) applies, with its exception for confined gateways.
   The attach advances the log, so the deleted volume is kept and reported when the stores return, and holds the name until it is deleted again. The new volume is intact.
 
 A deletion whose tombstone the stores have forgotten [is repeated too](restore_revives_old_deletion.md).
 
 **Tests.** `test_deleted_volume_stays_deleted`, and the deletion cases of `CatalogEpochTest`. The simulator's random runs fail if a volume returns
-whose tombstone a store has. `test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore` has the running controller.
+whose tombstone a store has. `test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore` has the running controller, and
+`test_restarted_process_notices_a_lost_deletion` the saved epochs.
 `test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` is expected to fail.

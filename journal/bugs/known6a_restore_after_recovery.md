@@ -14,7 +14,7 @@ leave its mark on every running node and gateway, and not only on the recovered 
 **Fix.** A recovery opens a [catalog epoch](../catalog-epoch.md). Any store or gateway that has seen it makes the restored catalog unconfirmed,
 which holds new attaches until the record is rewritten and every store has answered. The discarded replicas are then kept, and not collected.
 
-**What remains.** etcd is restored without `catalog restore` while every store that has seen the recovery is down, and the client's gateway has
+**What remains.** etcd is restored without `catalog restore` while every store and every controller that has seen the recovery is down, and the client's gateway has
 not seen it either. Or an operator gives those stores up. The discarded replicas then serve their old content.
 
 *Proof that this cannot be detected.* Let S be the running processes after the restore. None has run with a path to etcd since the recovery, so its disk is
@@ -22,7 +22,8 @@ what it was before, and etcd's content is too. Take the history in which the rec
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
 The proof does not cover a controller that runs through the recovery and the restore, because it has read the later epoch. A model that wrote none of the fix found this gap.
-A controller is therefore a witness too, for as long as it runs (`CatalogEpochTest.ControllerAloneNoticesARestore`), and the expected failures restart theirs.
+A controller is therefore a witness too (`CatalogEpochTest.ControllerAloneNoticesARestore`). It saves the epoch in a file, so it stays one across a restart
+(`CatalogEpochTest.RestartedControllerAloneNoticesARestore`), at the cost of one synced write for each epoch. The expected failures erase that file.
 
 **Two detectable cases,** which the first version of the gate missed:
 

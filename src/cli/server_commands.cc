@@ -13,6 +13,7 @@
 #include "cli/process_restart.h"
 #include "cli/server.h"
 #include "config/files.h"
+#include "gateway/catalog_gate.h"
 #include "io/file_device.h"
 #include "metadata/access_policy.h"
 #include "metadata/format_status.h"
@@ -116,6 +117,11 @@ class ControllerService final : public Service {
       if (!started) co_return started;
     }
     options_.check_certificate = CheckOwnCertificate;
+    const std::filesystem::path epoch_path =
+        config_.controller_state_directory /
+        fmt::format("controller-epoch-{:016x}-{}", config_.cluster_id, options_.name);
+    options_.saved_epoch = LoadCatalogEpoch(epoch_path);
+    options_.save_epoch = std::bind_front(SaveCatalogEpoch, epoch_path);
     controller_ = Controller::Start(client_.GetAccess(), options_);
     access_agent_.emplace(client_);
     co_return Status();

@@ -59,6 +59,7 @@ class SectionReader {
   void ReadRoot(TomlReader& table) {
     table.RequireKeys({"cluster"});
     table.ReadTable("cluster", std::bind_front(&SectionReader::ReadCluster, this));
+    config_.controller_state_directory = GetSystemdStateDirectory().value_or(directory_);
     table.ReadTable("controller", std::bind_front(&SectionReader::ReadController, this));
     table.ReadTable("node", std::bind_front(&SectionReader::ReadNode, this));
     table.ReadTable("gateway", std::bind_front(&SectionReader::ReadGateway, this));
@@ -188,11 +189,15 @@ class SectionReader {
     table.ReadBoolean("connection_per_volume", gateway.connection_per_volume);
   }
 
-  std::string SelectStateDirectory(const GatewayOptions& gateway) const {
+  static std::optional<std::string> GetSystemdStateDirectory() {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
-    if (const char* systemd_directories = std::getenv("STATE_DIRECTORY")) {
-      return {systemd_directories, std::strcspn(systemd_directories, ":")};
-    }
+    const char* directories = std::getenv("STATE_DIRECTORY");
+    if (directories == nullptr) return std::nullopt;
+    return std::string(directories, std::strcspn(directories, ":"));
+  }
+
+  std::string SelectStateDirectory(const GatewayOptions& gateway) const {
+    if (const std::optional<std::string> directory = GetSystemdStateDirectory()) return *directory;
     const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
     return is_writable || gateway.vhost_user_directory.empty() ? directory_.native()
                                                                : gateway.vhost_user_directory;

@@ -53,6 +53,7 @@ struct Config {
   tls::CredentialOptions credentials;
   std::string layout_key_file;  // Only kLayoutKeyRoles have it.
   ControllerOptions controller;
+  std::filesystem::path controller_state_directory;  // Holds the controller's catalog epoch.
   std::optional<NodeOptions> node;
   std::optional<GatewayOptions> gateway;
   MetricsConfig metrics;

@@ -176,9 +176,11 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   Registration registration_;
   std::optional<FormatUpgrader> upgrader_;  // Absent after Stop.
-  // A controller has no disk, so it notices only a restore of etcd that it has run through.
-  CatalogWitness witness_{cluster_.metadata,
-                          {.watches_tombstones = true, .on_history_changed = [] {}}};
+  CatalogWitness witness_{
+      cluster_.metadata,
+      {.history = {.epoch = options_.saved_epoch},
+       .watches_tombstones = true,
+       .on_history_changed = [this] { options_.save_epoch(witness_.GetHistory().epoch); }}};
   LeaseId lease_id_ = 0;
   std::string leader_key_;
   Revision elected_revision_ = 0;

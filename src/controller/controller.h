@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "controller/admin.h"
 #include "controller/health_summary.h"
+#include "protocol/catalog_messages.h"
 
 namespace walbd {
 
@@ -36,6 +37,9 @@ struct ControllerOptions {
   // Fails while the stores would refuse this controller, which must not keep a standby from
   // leading.
   std::function<Status()> check_certificate = [] { return Status(); };
+  // `saved_epoch` is the last one that `save_epoch` was given, in any earlier process.
+  CatalogEpoch saved_epoch;
+  std::function<void(const CatalogEpoch&)> save_epoch = [](const CatalogEpoch& /*epoch*/) {};
 };
 
 // Competes for leadership and, while it leads, returns every volume to three current replicas,

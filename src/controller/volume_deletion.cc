@@ -158,8 +158,14 @@ Task<Status> CommitDeletion(ClusterAccess cluster, const VolumeInspection& inspe
     if (!member.replica) continue;
     tombstone.last_seq = std::max(tombstone.last_seq, member.replica->commit_seq);
   }
-  const Status removed =
-      co_await catalog.RemoveVolume(record, later_generation_count, tombstone.last_seq);
+  // After a restore of etcd, a quorum that misses the deletion could serve without any store that
+  // has the tombstone. The epoch makes every other process a witness too.
+  const bool is_missed_by_quorum = record.layout.HasQuorum([&](size_t index) {
+    return std::ranges::count(members, record.layout.members[index].replica_id,
+                              &Member::replica_id) == 0;
+  });
+  const Status removed = co_await catalog.RemoveVolume(record, later_generation_count,
+                                                       tombstone.last_seq, is_missed_by_quorum);
   if (!removed) co_return removed;
   const std::vector<StoreAddress> stores =
       ListTombstoneStores(inspection.topology, tombstone.volume_id, members);

@@ -137,6 +137,20 @@ Task<Result<std::map<uint64_t, Value>>> ListById(KeyValueStore& store, std::stri
   co_return values;
 }
 
+Task<Result<Revision>> CommitWithNextEpoch(KeyValueStore& store, Transaction changes) {
+  Result<Revision> revision;
+  // It is repeated for as long as the conflict may be with another epoch.
+  for (Revision epoch_revision = -1;;) {
+    const Result<KeyValue> entry = co_await store.Get(keys::kCurrentEpoch);
+    if (!entry) co_return std::unexpected(entry.error());
+    if (std::exchange(epoch_revision, entry->revision) == entry->revision) co_return revision;
+    Transaction transaction = changes;
+    AddNextEpoch(store.GetLoop(), DecodeCatalogEpoch(entry->value), epoch_revision, transaction);
+    revision = co_await CommitDespiteLostReply(store, std::move(transaction));
+    if (revision || revision.error().code != ErrorCode::kConflict) co_return revision;
+  }
+}
+
 }  // namespace
 
 // The value is "NAME VOLUME_ID MAX_GENERATION LAST_SEQ".
@@ -354,17 +368,7 @@ Task<Status> Catalog::ExchangeNames(std::vector<VolumeRecord> records) {
 }
 
 Task<Result<VolumeRecord>> Catalog::RenameVolume(VolumeRecord record) {
-  Result<Revision> revision;
-  // It is repeated for as long as the conflict may be with another epoch.
-  for (Revision epoch_revision = -1;;) {
-    const Result<KeyValue> entry = co_await store_.Get(keys::kCurrentEpoch);
-    if (!entry) co_return std::unexpected(entry.error());
-    if (std::exchange(epoch_revision, entry->revision) == entry->revision) break;
-    Transaction transaction = MakeUpdate(record);
-    AddNextEpoch(store_.GetLoop(), DecodeCatalogEpoch(entry->value), epoch_revision, transaction);
-    revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
-    if (revision || revision.error().code != ErrorCode::kConflict) break;
-  }
+  const Result<Revision> revision = co_await CommitWithNextEpoch(store_, MakeUpdate(record));
   if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
   record.revision = *revision;
   record.previous_name.clear();
@@ -378,7 +382,7 @@ Task<Status> Catalog::DropRecord(VolumeRecord record) {
 }
 
 Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generation_count,
-                                   std::optional<uint64_t> last_seq) {
+                                   std::optional<uint64_t> last_seq, bool opens_epoch) {
   const VolumeLayout& layout = record.layout;
   const StoredTombstone tombstone{layout.volume_id, layout.generation + later_generation_count};
   Transaction transaction = MakeRemoval(tombstone, &record, /*includes_last_seq=*/false);
@@ -388,7 +392,8 @@ Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generatio
                                                  tombstone.max_generation, *last_seq)});
     transaction.mutations.push_back({keys::GetVoidedTombstoneKey(layout.volume_id), std::nullopt});
   }
-  const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
+  const auto commit = opens_epoch ? CommitWithNextEpoch : CommitDespiteLostReply;
+  const Result<Revision> revision = co_await commit(store_, std::move(transaction));
   if (!revision) co_return DescribeFailedUpdate(layout.name, revision.error());
   co_return Status{};
 }

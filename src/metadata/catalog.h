@@ -106,8 +106,10 @@ class Catalog {
   Task<Status> DropRecord(VolumeRecord record);
   // Deletes the record and gives its volume id a tombstone. Its `max_generation` is the record's
   // generation plus `later_generation_count`. With `last_seq`, the deletion is pending.
+  // `opens_epoch` is as for RenameVolume.
   Task<Status> RemoveVolume(VolumeRecord record, uint64_t later_generation_count = 0,
-                            std::optional<uint64_t> last_seq = std::nullopt);
+                            std::optional<uint64_t> last_seq = std::nullopt,
+                            bool opens_epoch = false);
   // Writes a tombstone that etcd has lost, and deletes `record` unless it is null.
   Task<Status> RestoreTombstone(StoredTombstone tombstone, const VolumeRecord* record);
 

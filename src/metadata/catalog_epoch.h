@@ -2,13 +2,14 @@
 
 // How the cluster notices that etcd has gone back to an earlier state.
 //
-// A forced recovery, a rename, a change of the set of nodes and a confirmation each open a *catalog
-// epoch*, whose key stays in etcd. Stores and gateways save the latest epoch, and a store also
-// saves its latest tombstone (metadata/catalog_witness.h). A process that no longer finds one of
-// them in etcd writes a report. While a report exists, the catalog is *unconfirmed*: it permits no
-// new attach, creation, deletion, collection or forced recovery.
-// controller/catalog_confirmation.h removes the reports. A controller is a witness for as long as
-// it runs, and so is a store of its latest creations.
+// A forced recovery, a rename, a deletion that a quorum misses, a change of the set of nodes and a
+// confirmation each open a *catalog epoch*, whose key stays in etcd. Stores, gateways and
+// controllers save the latest epoch, and a store also saves its latest tombstone
+// (metadata/catalog_witness.h). A process that no longer finds one of them in etcd writes a report.
+// While a report exists, the catalog is *unconfirmed*: it permits no new attach, creation,
+// deletion, collection or forced recovery. controller/catalog_confirmation.h removes the reports.
+// While it runs, a controller is also a witness of the latest tombstone, and a store of its latest
+// creations.
 //
 // Invariant: a process saves only what etcd has committed, so no crash or power cut causes a
 // report.

@@ -9,7 +9,7 @@ import pytest
 
 from harness.access import issue_confined_gateways
 from harness.attachments import on_nbd, on_vhost_user
-from harness.cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.etcd import read_persistent_keys
 from harness.scripted_vm import get_start_error
 from harness.volume import connect
@@ -20,6 +20,12 @@ def erase_etcd(cluster):
     cluster.kill("etcd0")
     shutil.rmtree(cluster.directory / "etcd0" / "data")
     cluster.start("etcd0")
+
+
+def erase_controller_epoch(cluster):
+    """As if the stopped controller0 were installed on a new machine."""
+    [path] = (cluster.directory / "controller0").glob("controller-epoch-*")
+    path.unlink()
 
 
 def list_volume_names(cluster):
@@ -222,6 +228,7 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
     cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
     write_block(volume, b"b")
     cluster.stop("controller0", "gateway0", *witnesses)
+    erase_controller_epoch(cluster)
     restore_etcd(cluster, directory / "backup")
     cluster.start("controller0", "gateway1", *discarded_nodes)
     with connect(volume.get_uri("gateway1")) as handle:
@@ -261,6 +268,23 @@ def test_reused_name_does_not_lead_to_the_deleted_volume_after_a_restore(cluster
         raise OutdatedReadError(handle.pread(1, 0))
 
 
+@pytest.mark.parametrize("witness", ["controller0", "gateway0"])
+def test_restarted_process_notices_a_lost_deletion(cluster, create_volume, directory, witness):
+    volume = create_volume(size=MIB)
+    write_block(volume, b"a")
+    cluster.wait_until(lambda: get_catalog(cluster)["epoch"], "the controller has opened an epoch")
+    back_up_etcd(cluster, directory / "backup")
+    cluster.stop(*NODES)
+    cluster.run("volume", "delete", volume.name, "--yes", "--force", "--ignore-unreachable")
+    epoch = f"{get_catalog(cluster)['epoch']:x}"
+    cluster.wait_until(lambda: [path.read_text().split()[1] for path in (
+        cluster.directory / witness).glob("*-epoch-*0")] == [epoch], f"{witness} saves the epoch")
+    cluster.stop("controller0", "gateway0")
+    restore_etcd(cluster, directory / "backup")
+    cluster.start(witness)
+    cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], f"{witness} reports the loss")
+
+
 @pytest.mark.parametrize("is_granted", [True, pytest.param(False, marks=pytest.mark.xfail(
     raises=OutdatedReadError, strict=True,
     reason="journal/bugs/known6a_restore_after_recovery.md"))])
@@ -284,6 +308,7 @@ def test_report_of_a_confined_gateway_holds_attaches(new_cluster, directory, is_
     cluster.run("volume", "force-recover", "disk", "--client-stopped", "--yes")
     cluster.wait_until(lambda: epoch_path.read_text() != old_epoch, "gateway0 sees the recovery")
     cluster.stop("controller0", *witnesses)
+    erase_controller_epoch(cluster)
     restore_etcd(cluster, directory / "backup")
     cluster.start("controller0", "gateway1", *discarded_nodes)
     cluster.wait_until(lambda: not get_catalog(cluster)["confirmed"], "gateway0 reports the loss")

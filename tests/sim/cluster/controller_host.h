@@ -13,7 +13,9 @@ class ControllerHost final : public Host {
   ControllerHost(Simulation& simulation, MemoryKeyValueServer& metadata_server,
                  ControllerOptions options)
       : Host(simulation, metadata_server, options.name, Role::kController),
-        options_(std::move(options)) {}
+        options_(std::move(options)) {
+    options_.save_epoch = [this](const CatalogEpoch& epoch) { options_.saved_epoch = epoch; };
+  }
 
  private:
   void OnStart() override {

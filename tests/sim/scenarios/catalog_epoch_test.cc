@@ -6,6 +6,9 @@
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
 #include "admin/replica_discard.h"
+#include "controller/clone_admin.h"
+#include "controller/snapshot_admin.h"
+#include "controller/volume_rename.h"
 #include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -260,6 +263,59 @@ TEST_P(CatalogEpochTest, ControllerAloneNoticesARestore) {
   scenario_.RunFor(1s);
   RestoreSnapshot();
   EXPECT_FALSE(IsConfirmed());
+}
+
+TEST_P(CatalogEpochTest, RestartedControllerAloneNoticesARestore) {
+  for (GatewayHost& gateway : scenario_.GetGateways()) gateway.Kill();
+  RecoverAndWrite();
+  scenario_.GetControllers().front().Kill();
+  Kill({members_[0], spares_[0], spares_[1]});
+  RestoreSnapshot();
+  scenario_.GetControllers().front().Start();
+  Start({members_[1], members_[2]});
+  EXPECT_FALSE(IsConfirmed());
+}
+
+TEST_P(CatalogEpochTest, GatewayAloneNoticesALostDeletionThatAQuorumMissed) {
+  scenario_.GetControllers().front().Kill();
+  Kill({members_[1], members_[2]});
+  Delete();
+  Kill({members_[0], spares_[0], spares_[1]});
+  RestoreSnapshot();
+  Start({members_[1], members_[2]});
+  EXPECT_FALSE(IsConfirmed());
+  EXPECT_FALSE(TryNbdAttach().session.IsAttached());
+}
+
+TEST_P(CatalogEpochTest, CloneDoesNotInheritFromTheFormerHolderOfItsParentsName) {
+  const auto create_parent = [this] {
+    const uint64_t volume_id = Run(CreateVolume, VolumeSpec{"base", kMiB}).value().volume_id;
+    EXPECT_TRUE(Run(CreateSnapshot, "base", "image"));
+    return volume_id;
+  };
+  create_parent();
+  snapshot_ = scenario_.GetMetadataServer().TakeSnapshot();
+  ASSERT_TRUE(Run(RenameVolume, "base", "old", std::nullopt));
+  const uint64_t parent_id = create_parent();
+  scenario_.GetControllers().front().Kill();
+  scenario_.GetMetadataServer().Restore(snapshot_);
+  EXPECT_FALSE(Run(PrepareClone, CloneSource{"base", "image"}));
+  scenario_.RunFor(kDetectionTime);
+  ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions()));
+  const VolumeSpec clone = Run(PrepareClone, CloneSource{"base", "image"}).value();
+  EXPECT_EQ(clone.settings.clone.ancestors.front().volume_id, parent_id);
+  for (const char* name : {"base", "old"}) ASSERT_TRUE(Run(DeleteVolume, name, DeleteOptions()));
+}
+
+TEST_P(CatalogEpochTest, DeletionThatReachesAQuorumOpensNoEpoch) {
+  Kill({members_[2]});
+  const auto read_epoch = [this] {
+    KeyValueStore& metadata = scenario_.GetAdmin().GetMetadata();
+    return scenario_.GetSimulation().RunTask(ReadCatalogState(metadata)).value().epoch;
+  };
+  const CatalogEpoch epoch = read_epoch();
+  Delete();
+  EXPECT_EQ(read_epoch(), epoch);
 }
 
 class CreationWitnessTest : public ScenarioTest {
