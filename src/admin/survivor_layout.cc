@@ -21,6 +21,7 @@ class LayoutMerger {
     layout_.size_bytes = std::max(layout_.size_bytes, own_layout_.size_bytes);
     layout_.generation = std::max(layout_.generation, own_layout_.generation);
     MergeSnapshots();
+    EndGroupRequest();
     MergeRollback();
     MergeAncestors();
     if (own_layout_.settings.is_importing && !settings_.is_importing)
@@ -49,6 +50,13 @@ class LayoutMerger {
       if (snapshot.IsCreating()) snapshot.size_bytes = own_layout_.size_bytes;
       AdoptSnapshot(std::move(snapshot));
     }
+  }
+
+  // Another volume of the group may be confirmed, which vouches for the first marker of this one.
+  // If the survivor lacks that, a writer must not append a second one over other content.
+  void EndGroupRequest() {
+    SnapshotSettings& snapshots = settings_.snapshots;
+    if (snapshots.hold_duration_ms != 0) snapshots.EndRequest(snapshots.requested_id);
   }
 
   void AdoptSnapshot(SnapshotRecord snapshot) {

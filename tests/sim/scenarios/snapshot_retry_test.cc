@@ -38,6 +38,40 @@ TEST_P(SnapshotRetryTest, GroupThatWasInterruptedBetweenItsConfirmationsIsComple
   }
 }
 
+TEST_P(SnapshotRetryTest, GroupIsNotCompletedWithAMarkerFromAfterAForcedRecovery) {
+  Scenario scenario(GetParam(), {.node_count = 5, .volume_block_counts = {256, 256}});
+  Simulation& simulation = scenario.GetSimulation();
+  const ClusterAccess access = scenario.GetAdminAccess();
+  CheckedVolume& volume = scenario.GetVolume(0);
+  const std::vector<Member> members = scenario.GetLayout(volume).members;
+  scenario.GetControllers().front().Kill();
+  scenario.WriteAndDetach();
+  scenario.GetMemberNode(members[0]).Kill();
+  scenario.WriteAndDetach();  // The survivor lacks this write and the marker.
+  ASSERT_TRUE(simulation.RunTask(CreateGroupIfAbsent(scenario)));
+  for (const size_t index : {1, 2}) scenario.GetMemberNode(members[index]).Kill();
+  // The record is as if those two had failed just before its confirmation.
+  Catalog catalog(access.metadata);
+  VolumeRecord record = simulation.RunTask(catalog.GetVolume(volume.name)).value();
+  SnapshotSettings& snapshots = record.layout.settings.snapshots;
+  snapshots.records.front().size_bytes = 0;
+  snapshots.requested_id = snapshots.records.front().id;
+  snapshots.hold_duration_ms = 4;
+  ASSERT_TRUE(simulation.RunTask(CommitVolumeRecord(access, record)));
+  scenario.GetMemberNode(members[0]).Start();
+  scenario.RunFor(15s);
+
+  const RecoveryPlan plan = simulation.RunTask(PlanForcedRecovery(access, volume.name)).value();
+  const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario.GetUnixTime()};
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(access, plan, options)));
+  for (const size_t index : {1, 2}) scenario.GetMemberNode(members[index]).Start();
+  scenario.GetControllers().front().Start();
+  scenario.WriteAndDetach();
+  const auto group = simulation.RunTask(CreateGroupIfAbsent(scenario));
+  ASSERT_FALSE(group);
+  EXPECT_EQ(group.error().code, ErrorCode::kAlreadyExists) << group.error().message;
+}
+
 TEST_P(SnapshotRetryTest, RepetitionForOneVolumeDoesNotConfirmItsGroup) {
   Scenario scenario(GetParam(), {.volume_block_counts = {256, 256}});
   Simulation& simulation = scenario.GetSimulation();
