@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 #include <thread>
 
 #include "config/files.h"
@@ -16,6 +17,10 @@ namespace {
 
 constexpr const char* kLockDirectory = "/run/walbd-map";
 constexpr Duration kStopTimeout = 10s;
+
+std::string GetClusterPath(const std::string& volume_name) {
+  return fmt::format("{}/{}.cluster", kLockDirectory, volume_name);
+}
 
 }  // namespace
 
@@ -46,5 +51,21 @@ Status MappingLock::AcquireFromHolder() const {
 }
 
 bool MappingLock::IsStopRequested() const { return ::lseek(file_.Get(), 0, SEEK_END) > 0; }
+
+Status RecordMappedCluster(const std::string& volume_name, uint64_t volume_id,
+                           uint64_t cluster_id) {
+  return WriteTextFile(GetClusterPath(volume_name),
+                       fmt::format("{:016x} {:016x}\n", volume_id, cluster_id));
+}
+
+std::optional<uint64_t> FindMappedCluster(const std::string& volume_name, uint64_t volume_id) {
+  uint64_t recorded_volume_id = 0;
+  uint64_t cluster_id = 0;
+  std::ifstream file(GetClusterPath(volume_name));
+  if (file >> std::hex >> recorded_volume_id >> cluster_id && recorded_volume_id == volume_id) {
+    return cluster_id;
+  }
+  return std::nullopt;
+}
 
 }  // namespace walbd::host_device

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -26,5 +28,11 @@ class MappingLock {
 
   FileDescriptor file_;  // It is not empty while a stop is requested.
 };
+
+// A host has one device for each volume name, whose export does not name the cluster. The holder of
+// the MappingLock records that before it creates the device.
+Status RecordMappedCluster(const std::string& volume_name, uint64_t volume_id, uint64_t cluster_id);
+// Returns nullopt if there is no record of that volume, as for a device of release 0.4.
+std::optional<uint64_t> FindMappedCluster(const std::string& volume_name, uint64_t volume_id);
 
 }  // namespace walbd::host_device

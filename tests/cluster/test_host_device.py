@@ -205,3 +205,14 @@ def test_only_replicas_or_a_tombstone_prove_fencing(new_cluster, directory, reso
     cluster.start("etcd0")
     host.run(f"! {walbd} unmap volume0 --force --if-fenced")
     host.run("dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct")
+
+
+def test_unmap_spares_the_device_of_another_cluster(host, new_cluster):
+    device = host.run(MAP).strip()
+    path = new_cluster.get_config_path()
+    error = host.run(f"""
+        sed "s/^id = .*/id = '1'/" {path} >{path}.other
+        ! CONFIG={path}.other walbd volume unmap volume0 --force 2>&1""")
+    host.run(f"dd if=/dev/zero of={device} bs=4K count=1 oflag=direct")
+    assert "is for cluster 0000000000000001" in error
+    host.run("walbd volume unmap volume0")

@@ -167,6 +167,16 @@ Result<KernelDevice> CreateDevice(ClusterClient& client, const MapArguments& arg
   return device;
 }
 
+Status CheckDeviceCluster(const Config& config, const KernelDevice& device) {
+  const ExportName name = device.ParseExportName();
+  const uint64_t cluster_id =
+      host_device::FindMappedCluster(name.volume_name, name.volume_id).value_or(config.cluster_id);
+  if (cluster_id == config.cluster_id) return {};
+  return MakeError(ErrorCode::kConflict, "{} has volume {} of cluster {}, and {} is for cluster {}",
+                   device.GetPath(), name.volume_name, FormatId(cluster_id), config.path.string(),
+                   FormatId(config.cluster_id));
+}
+
 // An existing device never gets a new attachment. It may have been fenced, and its cache outdated.
 Status RefreshDevice(const KernelDevice& device, const MapTarget& target,
                      const VolumeStatus& volume) {
@@ -217,9 +227,13 @@ Result<std::optional<host_device::Mapping>> MapVolume(const Config& config,
   Result<KernelDevice> device = MakeError(
       ErrorCode::kConflict, "another command is mapping or unmapping volume {}", arguments.name);
   if (const std::optional<KernelDevice> existing = KernelDevice::Find(arguments.name)) {
-    const Status refreshed = RefreshDevice(*existing, *target, *volume);
+    Status refreshed = CheckDeviceCluster(config, *existing);
+    if (refreshed) refreshed = RefreshDevice(*existing, *target, *volume);
     device = refreshed ? Result<KernelDevice>(*existing) : std::unexpected(refreshed.error());
   } else if (has_lock) {
+    const Status recorded = host_device::RecordMappedCluster(
+        arguments.name, volume->record.layout.volume_id, config.cluster_id);
+    if (!recorded) return std::unexpected(recorded.error());
     device = CreateDevice(**client, arguments, *volume, *target, socket);
   }
   if (!device)
@@ -303,7 +317,8 @@ Status RunUnmap(const Config& config, const MapArguments& arguments) {
   const Result<MappingLock> lock = MappingLock::Open(arguments.name);
   if (!lock) return std::unexpected(lock.error());
   const std::optional<KernelDevice> device = KernelDevice::Find(arguments.name);
-  Status status;
+  Status status = device ? CheckDeviceCluster(config, *device) : Status();
+  if (!status) return status;
   if (device && arguments.requires_fencing) status = RequireFencing(config, *device);
   if (device && !arguments.is_forced) status = RemoveUnusedDevice(*device);
   if (status) status = lock->AcquireFromHolder();
