@@ -4,8 +4,9 @@
 
 #include "admin/attachment_id.h"
 #include "api/handlers.h"
-#include "controller/assessment.h"
+#include "controller/attachment_admin.h"
 #include "controller/command_scope.h"
+#include "controller/name_reservations.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "hypervisor/attach_arguments.h"
 
@@ -72,14 +73,11 @@ Task<Result<Json>> DescribeAttachment(ClusterAccess cluster, const VolumeLayout&
   co_return FormatAttachment(layout, holder, gateway.value_or(GatewayRecord()));
 }
 
+// A client takes an attachment that the list omits for fenced.
 Task<Result<Json>> ListAttachments(const Call& call) {
   const Result<VolumeStatus> volume =
-      co_await GetVolumeStatus(call.cluster, call.GetName("volume"));
+      co_await GetCommittedVolumeStatus(call.cluster, call.GetName("volume"));
   if (!volume) co_return std::unexpected(volume.error());
-  if (!HasQuorum(*volume, CanVote)) {
-    co_return MakeError(ErrorCode::kUnavailable, "the attachments of volume {} are unknown: {}",
-                        call.GetName("volume"), volume->problem);
-  }
   Json list;
   list["attachments"] = Json::array();
   for (const Holder& holder : volume->ownership.ListHolders()) {
@@ -126,6 +124,10 @@ Task<Result<Json>> FinishFencing(const Call& call, Status status) {
         co_await ReadVolumeRecord(call.cluster, call.GetName("volume"));
     if (!record) status = std::unexpected(record.error());
     if (record) co_return std::unexpected(status.error());
+  }
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    const Status is_absent = co_await CheckVolumeIsAbsent(call.cluster, call.GetName("volume"));
+    if (!is_absent) status = is_absent;
   }
   co_return co_await FinishDeletion(call.cluster, status);
 }

@@ -360,6 +360,20 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
                       layout.name, kAttachTimeout / 1s);
 }
 
+Task<Result<VolumeStatus>> GetCommittedVolumeStatus(ClusterAccess cluster, std::string name) {
+  for (int attempt = 0; attempt < kMaxSettlementAttempts; ++attempt) {
+    Result<VolumeStatus> volume = co_await GetVolumeStatus(cluster, name);
+    if (!volume || HasStartedPromisedEpoch(*volume)) co_return volume;
+    if (!HasQuorum(*volume, CanVote)) {
+      co_return MakeError(ErrorCode::kUnavailable, "the attachments of volume {} are unknown: {}",
+                          name, volume->problem);
+    }
+    const Status committed = co_await CommitOwnershipRecord(cluster, volume->record.layout);
+    if (!committed) co_return std::unexpected(committed.error());
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "clients of volume {} keep attaching", name);
+}
+
 Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
                                  OwnershipCommand command) {
   return CommitCommand(cluster, std::move(layout), std::move(command), nullptr);

@@ -32,6 +32,11 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string name,
                                           std::string destination_name);
 
+// Like GetVolumeStatus, with an ownership record that no replica can outrank. It commits an epoch
+// if an interrupted command or attach has left the record undecided. Fails with kUnavailable
+// without a quorum.
+Task<Result<VolumeStatus>> GetCommittedVolumeStatus(ClusterAccess cluster, std::string name);
+
 // A replica outside the quorum may have the ownership record of an unfinished attach. Commits an
 // epoch, which adopts or replaces that record, or waits until a connected client has done so.
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "controller/command_scope.h"
 #include "controller/member_requests.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
@@ -122,6 +123,24 @@ Task<Status> UpdateNameReservations(ClusterAccess cluster, StoredVolumes volumes
     if (status || status.error().code != ErrorCode::kConflict) break;
   }
   co_return status;
+}
+
+Task<Status> CheckVolumeIsAbsent(ClusterAccess cluster, std::string name) {
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  if (topology->GetStores().empty()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot tell whether volume {} exists: no store has registered", name);
+  }
+  SurveyRequests requests = RequestAllReplicas(*topology);
+  const Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  const Status reserved = co_await UpdateNameReservations(
+      cluster, ListStoredVolumes(*topology, survey), /*has_all_stores=*/false);
+  if (!reserved) co_return reserved;
+  const Result<VolumeRecord> record = co_await ReadVolumeRecord(cluster, name);
+  if (record) co_return MakeError(ErrorCode::kAlreadyExists, "volume {} exists", name);
+  co_return record.error().code == ErrorCode::kNotFound ? Status()
+                                                        : std::unexpected(record.error());
 }
 
 }  // namespace walbd

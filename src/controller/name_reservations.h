@@ -28,4 +28,9 @@ StoredVolumes ListStoredVolumes(const Topology& topology, const Survey& survey);
 Task<Status> UpdateNameReservations(ClusterAccess cluster, StoredVolumes volumes,
                                     bool has_all_stores);
 
+// Succeeds only if neither etcd nor a store that answers has a volume `name`, and fails with
+// kAlreadyExists if it has a record. Unlike Catalog::GetVolume, it does not rely on a report of a
+// loss of etcd, which takes time. It surveys every store.
+Task<Status> CheckVolumeIsAbsent(ClusterAccess cluster, std::string name);
+
 }  // namespace walbd

@@ -136,6 +136,39 @@ TEST_P(AttachmentTest, P7ReleaseRemovesARecordThatReachedOnlyOneReplica) {
   EXPECT_EQ(Read(StartVm(kFirstGateway)), first_write_id);
 }
 
+TEST_P(AttachmentTest, AttachmentThatACommittedStatusOmitsStaysDeleted) {
+  StopVm(owner);
+  scenario.GetControllers().front().Kill();
+  scenario.RunFor(15s);
+  const VolumeLayout layout = scenario.GetLayout(volume);
+  const auto run_command = [&](OwnershipCommand command) {
+    return RunOwnershipCommand(GetAccess(), layout, std::move(command));
+  };
+  ASSERT_TRUE(Run(run_command(CreateAttachmentCommand{"pod", owner_gateway.GetName()})));
+  // The deletion reaches only the first member.
+  GetMemberNode(2).Kill(KillMode::kCrash);
+  auto& get_extra_delay = GetMemberNode(1).GetDisk().GetOptions().get_extra_delay;
+  get_extra_delay = [](DiskOperation, uint64_t, uint64_t) { return 100ms; };
+  TaskResult<Status> result;
+  TaskGroup deletion;
+  deletion.Spawn(StoreResult(run_command(DeleteAttachmentCommand{"pod"}), result));
+  while (scenario.FetchMemberStatus(layout.members.front()).value().ownership.HasHolders())
+    scenario.RunFor(1ms);
+  GetMemberNode(1).Kill(KillMode::kPowerCut);
+  deletion.CancelAll();
+  get_extra_delay = nullptr;
+  GetMemberNode(2).Start();
+  scenario.RunFor(15s);
+
+  EXPECT_FALSE(
+      Run(GetCommittedVolumeStatus(GetAccess(), volume.name)).value().ownership.HasHolders());
+  GetMemberNode(0).Kill(KillMode::kCrash);
+  GetMemberNode(1).Start();
+  scenario.RunFor(15s);
+  EXPECT_EQ(CountHolders(), 0);
+  ASSERT_TRUE(Run(run_command(DeleteAttachmentCommand{"pod"})));
+}
+
 TEST_P(AttachmentTest, P7ReleaseThatReachedOnlyOneReplicaIsRepeatedDespiteAStaleClaim) {
   scenario.GetControllers().front().Kill();
   scenario.GetNetwork().Partition(owner_gateway.GetName(), GetMemberNode(2).GetName());
