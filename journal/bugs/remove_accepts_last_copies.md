@@ -11,8 +11,8 @@ Status: fixed
 **Fix.** It refuses a silent node that has not run since its drain began, if there are three such nodes or the catalog is unconfirmed. `--ignore-absent-stores`
 gives them up.
 
-**Cost.** The removal of three nodes that have died needs that option.
+`node drain` makes the same check, and fails instead of reporting such a node as empty. `node safe-to-stop` needs none: a silent store serves no quorum that its stop could end.
 
-**What remains.** `node drain` and `node safe-to-stop` still count only the replicas that records or answering stores show.
+**Cost.** The removal of three nodes that have died needs that option, and their drain ends with an error after it has moved every recorded replica.
 
 **Test.** `LostRecordTest.ThreeSilentNodesAreRemovedOnlyIfTheyRanDuringTheirDrain`.

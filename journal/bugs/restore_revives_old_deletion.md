@@ -11,8 +11,10 @@ Status: fixed
 **Fix.** If every store answers, none has a replica, and the stores of a quorum of the members are among them, the confirmation drops the record and reports it.
 It writes no tombstone, so a replica that appears later is kept.
 
+If stores are gone, it drops the record when one member's store answers without the replica, no store has one, and another volume's replicas have the name.
+
 **Cost.** None.
 
-**What remains.** The record stays if a store is absent, or if two of its members' stores have been removed since the backup.
+**What remains.** If stores are gone, a record whose name was not reused stays, because those stores may have its last replicas. So does one of which all three stores are gone. It serves nothing, and `status` reports it as unavailable.
 
-**Test.** `LostRecordTest.DeletionThatNoStoreRemembersIsRepeated`.
+**Test.** `LostRecordTest.DeletionThatNoStoreRemembersIsRepeated` and `LostRecordTest.DeletedVolumeYieldsItsNameAlthoughTwoOfItsStoresAreGone`.

@@ -30,50 +30,6 @@ Status CheckRemovable(const NodeStatus& node, const std::vector<VolumeStatus>& v
                    node.name);
 }
 
-// Returns the nodes with a store that answers at no node, and that have not run since their drain
-// began. A node that has was given no volume afterwards, and has shown all its replicas.
-Task<Result<NodeNames>> ListUnexaminedNodes(KeyValueStore& metadata, const ClusterStatus& status) {
-  std::set<uint64_t> answering_ids;
-  for (const NodeStatus& node : status.nodes) {
-    for (const StoreStatus& store : node.stores) {
-      if (store.statistics) answering_ids.insert(store.record.store.store_id);
-    }
-  }
-  const auto has_answered = [&](const StoreStatus& store) {
-    return answering_ids.contains(store.record.store.store_id);
-  };
-  NodeNames names;
-  for (const NodeStatus& node : status.nodes) {
-    if (std::ranges::all_of(node.stores, has_answered)) continue;
-    std::vector<std::string> read_keys{GetDrainingKey(node.name),
-                                       keys::kProgressPrefix + node.name};
-    const Result<std::vector<KeyValue>> entries = co_await metadata.ReadKeys(std::move(read_keys));
-    if (!entries) co_return std::unexpected(entries.error());
-    const Revision drain_revision = entries->front().revision;
-    if (drain_revision == 0 || entries->back().revision < drain_revision)
-      names.push_back(node.name);
-  }
-  co_return names;
-}
-
-// The records do not prove that a silent node is empty, because etcd may have been restored.
-Task<Status> CheckContentIsKnown(KeyValueStore& metadata, const ClusterStatus& status,
-                                 const NodeNames& node_names) {
-  const Result<NodeNames> unexamined = co_await ListUnexaminedNodes(metadata, status);
-  if (!unexamined) co_return std::unexpected(unexamined.error());
-  const auto removed = std::ranges::find_first_of(node_names, *unexamined);
-  if (removed == node_names.end() ||
-      (status.catalog.is_confirmed && unexamined->size() < kReplicaCount)) {
-    co_return Status();
-  }
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "cannot tell whether node {} is empty: stores of {} do not answer, and may "
-                      "hold a volume whose "
-                      "record a restore of etcd has lost; start them, or pass "
-                      "--ignore-absent-stores if they are gone",
-                      *removed, absl::StrJoin(*unexamined, ", "));
-}
-
 // A learner may become a voter between the check and the stop. Returns why that would leave two
 // voters stopped, or an empty string.
 std::string DescribeEndangeredLearner(const VolumeStatus& volume, const NodeNames& node_names,

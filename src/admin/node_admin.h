@@ -39,7 +39,8 @@ struct DrainProgress {
   std::string blocker;  // Why one of the others cannot move now. Empty if none is known.
 };
 
-// Fails with kConflict if one of the nodes is not draining.
+// Fails with kConflict if one of the nodes is not draining, or if it is silent and only the records
+// say that it is empty (CheckContentIsKnown).
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names);
 Task<Result<DrainProgress>> GetStoreDrainProgress(ClusterAccess cluster, std::string node_name,
                                                   std::string store_name);

@@ -185,7 +185,14 @@ Task<Result<DrainProgress>> ComputeDrainProgress(ClusterAccess cluster, DrainSco
                     unhealthy->record.layout.name, unhealthy->problem);
   }
   progress.remaining_replica_count = std::max(progress.remaining_replica_count, stored_count);
-  if (progress.remaining_replica_count == 0) co_return progress;
+  if (progress.remaining_replica_count == 0) {
+    const Status is_known =
+        co_await CheckContentIsKnown(cluster.metadata, *status, whole_node_names);
+    if (is_known) co_return progress;
+    // Only the operator can resolve it, so the error is not transient.
+    co_return MakeError(ErrorCode::kConflict, "no recorded replica is left, but {}",
+                        is_known.error().message);
+  }
   if (!status->controller_name) {
     progress.blocker = "no controller is running";
   } else if (progress.blocker.empty() && progress.moving_replica_count == 0) {

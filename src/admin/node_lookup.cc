@@ -1,8 +1,13 @@
 #include "admin/node_lookup.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
+#include <set>
 
 #include "controller/assessment.h"
+#include "metadata/keys.h"
+#include "metadata/node_modes.h"
 
 namespace walbd {
 namespace {
@@ -20,6 +25,32 @@ void LocateLostMembers(ClusterStatus& status) {
       }
     }
   }
+}
+
+// Returns the nodes with a store that answers at no node, and that have not run since their drain
+// began. A node that has was given no volume afterwards, and has shown all its replicas.
+Task<Result<NodeNames>> ListUnexaminedNodes(KeyValueStore& metadata, const ClusterStatus& status) {
+  std::set<uint64_t> answering_ids;
+  for (const NodeStatus& node : status.nodes) {
+    for (const StoreStatus& store : node.stores) {
+      if (store.statistics) answering_ids.insert(store.record.store.store_id);
+    }
+  }
+  const auto has_answered = [&](const StoreStatus& store) {
+    return answering_ids.contains(store.record.store.store_id);
+  };
+  NodeNames names;
+  for (const NodeStatus& node : status.nodes) {
+    if (std::ranges::all_of(node.stores, has_answered)) continue;
+    std::vector<std::string> read_keys{GetDrainingKey(node.name),
+                                       keys::kProgressPrefix + node.name};
+    const Result<std::vector<KeyValue>> entries = co_await metadata.ReadKeys(std::move(read_keys));
+    if (!entries) co_return std::unexpected(entries.error());
+    const Revision drain_revision = entries->front().revision;
+    if (drain_revision == 0 || entries->back().revision < drain_revision)
+      names.push_back(node.name);
+  }
+  co_return names;
 }
 
 }  // namespace
@@ -82,6 +113,22 @@ std::string DescribeUnreliableMember(const MemberStatus& member,
   }
   if (!ContainsNode(maintained_names, member.node_name)) return "";
   return fmt::format("{} is in maintenance", member.node_name);
+}
+
+Task<Status> CheckContentIsKnown(KeyValueStore& metadata, const ClusterStatus& status,
+                                 const NodeNames& node_names) {
+  const Result<NodeNames> unexamined = co_await ListUnexaminedNodes(metadata, status);
+  if (!unexamined) co_return std::unexpected(unexamined.error());
+  const auto removed = std::ranges::find_first_of(node_names, *unexamined);
+  if (removed == node_names.end() ||
+      (status.catalog.is_confirmed && unexamined->size() < kReplicaCount)) {
+    co_return Status();
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "cannot tell whether node {} is empty: stores of {} do not answer, and may "
+                      "hold a volume whose record a restore of etcd has lost; start them, or pass "
+                      "--ignore-absent-stores to `walbd node remove` if they are gone",
+                      *removed, absl::StrJoin(*unexamined, ", "));
 }
 
 }  // namespace walbd

@@ -33,6 +33,11 @@ bool MayBeUnopenedStore(const StoreRecord& record, const Member& member);
 // Returns the cluster's status. Fails unless it includes `node_names`.
 Task<Result<ClusterStatus>> GetStatusIncluding(ClusterAccess cluster, NodeNames node_names);
 
+// Fails with kUnavailable if one of `node_names` may have a replica that `status` does not show.
+// The records do not prove that a silent node is empty, because etcd may have been restored.
+Task<Status> CheckContentIsKnown(KeyValueStore& metadata, const ClusterStatus& status,
+                                 const NodeNames& node_names);
+
 NodeNames ListNodesInMaintenance(const ClusterStatus& status);
 
 // Returns why `member` cannot be relied on, or an empty string.

@@ -76,6 +76,7 @@ class CatalogConfirmer {
     if (!has_all_evidence_) co_return std::move(report_);
     status = co_await UpdateNameReservations(cluster_, ListStoredVolumes(topology_, survey_),
                                              /*has_all_stores=*/true);
+    if (status) status = co_await DropRecordsWithReusedNames();
     if (status) status = co_await RemoveReports();
     if (!status) co_return std::unexpected(status.error());
     co_return std::move(report_);
@@ -197,14 +198,42 @@ class CatalogConfirmer {
           })) {
         continue;
       }
-      const Status dropped = co_await catalog_.DropRecord(*record);
+      const Status dropped = co_await DropRecord(volume);
       if (!dropped) co_return dropped;
-      volume.record = nullptr;
-      cluster_.stores.GetLoop().CountEvent("controller.deletion_repeated");
-      spdlog::warn("volume {} (id {:016x}) is deleted again: no store has a replica of it",
-                   record->layout.name, volume_id);
-      report_.deleted_volume_ids.push_back(volume_id);
     }
+    co_return Status();
+  }
+
+  // If stores are gone, one member without its replica suffices together with a later volume of
+  // that name. Requires current name reservations.
+  Task<Status> DropRecordsWithReusedNames() {
+    const auto has_answered = [this](const Member& member) {
+      return survey_.FindReply(member.store.store_id) != nullptr;
+    };
+    for (auto& [volume_id, volume] : volumes_) {
+      const VolumeRecord* record = volume.record;
+      if (record == nullptr || record->state == VolumeState::kCreating ||
+          !volume.replicas.empty() || std::ranges::none_of(record->layout.members, has_answered)) {
+        continue;
+      }
+      const Result<KeyValue> reservation =
+          co_await cluster_.metadata.Get(keys::kReservedNamePrefix + record->layout.name);
+      if (!reservation) co_return std::unexpected(reservation.error());
+      if (reservation->revision == 0) continue;
+      const Status dropped = co_await DropRecord(volume);
+      if (!dropped) co_return dropped;
+    }
+    co_return Status();
+  }
+
+  Task<Status> DropRecord(VolumeEvidence& volume) {
+    const Status dropped = co_await catalog_.DropRecord(*volume.record);
+    if (!dropped) co_return dropped;
+    const VolumeLayout& layout = std::exchange(volume.record, nullptr)->layout;
+    cluster_.stores.GetLoop().CountEvent("controller.deletion_repeated");
+    spdlog::warn("volume {} (id {:016x}) is deleted again: no store has a replica of it",
+                 layout.name, layout.volume_id);
+    report_.deleted_volume_ids.push_back(layout.volume_id);
     co_return Status();
   }
 

@@ -1,10 +1,12 @@
 // What commands conclude from a catalog that has lost a record, or has an outdated one.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
 #include "admin/volume_operations.h"
+#include "controller/name_reservations.h"
 #include "controller/snapshot_admin.h"
 #include "controller/volume_rename.h"
 #include "metadata/keys.h"
@@ -80,6 +82,27 @@ TEST_F(LostRecordTest, ControllerReservesANameThatNoReportConcerns) {
   EXPECT_THAT(GetLookupError("vm"), HasSubstr("etcd has lost its record"));
 }
 
+TEST_F(LostRecordTest, StoresRefuteTheAbsenceOfAVolumeBeforeAnyReport) {
+  const auto snapshot = server_.TakeSnapshot();
+  ASSERT_TRUE(Create("vm"));
+  EXPECT_EQ(Await(CheckVolumeIsAbsent(cluster_, "vm")).error().code, ErrorCode::kAlreadyExists);
+  server_.Restore(snapshot);
+  EXPECT_THAT(Await(CheckVolumeIsAbsent(cluster_, "vm")).error().message,
+              HasSubstr("etcd has lost its record"));
+  EXPECT_TRUE(Await(CheckVolumeIsAbsent(cluster_, "other")));
+  server_.Clear();
+  EXPECT_EQ(Await(CheckVolumeIsAbsent(cluster_, "vm")).error().code, ErrorCode::kUnavailable);
+}
+
+// It is expected to fail: journal/bugs/lost_record_passes_for_fenced.md.
+TEST_F(LostRecordTest, NameIsNotFreeBeforeTheFirstReport) {
+  const auto snapshot = server_.TakeSnapshot();
+  ASSERT_TRUE(Create("vm"));
+  server_.Restore(snapshot);
+  const bool is_created_again = Create("vm").has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_created_again), "is_created_again");
+}
+
 TEST_F(LostRecordTest, RenamedVolumeWhoseNameIsTakenDoesNotGetItsOldNameBack) {
   const VolumeLayout renamed = Create("old").value();
   const auto snapshot = server_.TakeSnapshot();
@@ -104,6 +127,21 @@ TEST_F(LostRecordTest, DeletionThatNoStoreRemembersIsRepeated) {
   RestoreAndConfirm(snapshot);
   ASSERT_TRUE(Await(RebuildCatalog(cluster_, {})));
   EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), successor);
+}
+
+TEST_F(LostRecordTest, DeletedVolumeYieldsItsNameAlthoughTwoOfItsStoresAreGone) {
+  ASSERT_TRUE(Create("vm"));
+  ASSERT_TRUE(Create("unused"));
+  const auto snapshot = server_.TakeSnapshot();
+  for (const char* name : {"vm", "unused"}) ASSERT_TRUE(Await(DeleteVolume(cluster_, name)));
+  const VolumeLayout successor = Create("vm").value();
+  while (stores_.size() > 1) stores_.pop_back();
+  server_.Restore(snapshot);
+  WriteKey(keys::kUnconfirmed);
+  ASSERT_TRUE(Await(RebuildCatalog(cluster_, {.ignores_absent_stores = true})));
+  EXPECT_THAT(GetLookupError("vm"), HasSubstr(fmt::format("{:016x}", successor.volume_id)));
+  // The absent stores may have its last replicas.
+  EXPECT_TRUE(Await(catalog_.GetVolume("unused")));
 }
 
 TEST_F(LostRecordTest, RebuildDoesNotRenameAParent) {
@@ -157,11 +195,15 @@ TEST_F(LostRecordTest, ThreeSilentNodesAreRemovedOnlyIfTheyRanDuringTheirDrain) 
   const Status removed = Await(RemoveNodes(cluster_, {"node0"}));
   ASSERT_FALSE(removed);
   EXPECT_THAT(removed.error().message, HasSubstr("stores of node0, node1, node2 do not answer"));
+  const Result<DrainProgress> progress = Await(GetDrainProgress(cluster_, {"node0"}));
+  ASSERT_FALSE(progress);
+  EXPECT_THAT(progress.error().message, HasSubstr("cannot tell whether node node0 is empty"));
 
   const auto drained_snapshot = server_.TakeSnapshot();
   EXPECT_TRUE(Await(RemoveNodes(cluster_, names, /*ignores_absent_stores=*/true)));
   server_.Restore(drained_snapshot);
   for (const std::string& name : names) WriteKey(keys::kProgressPrefix + name);
+  EXPECT_EQ(Await(GetDrainProgress(cluster_, names)).value().remaining_replica_count, 0);
   EXPECT_TRUE(Await(RemoveNodes(cluster_, names)));
 }
 
