@@ -14,3 +14,4 @@ with only NBD disks that has the object in its command line, and whose guest arr
 **Cost.** A destination must have the object in its command line, as `attach-args` and the libvirt hook give it.
 
 **Test.** `VmMigrationTest.ProcessThatGotTheObjectAfterItsArrivalJoinsAtAHotPlug`.
+`test_disk_that_is_plugged_after_an_arrival_without_a_token_has_a_holder` in `tests/cluster/test_indistinguishable_clients.py` has the remaining case, and is expected to fail.

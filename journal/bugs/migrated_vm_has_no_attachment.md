@@ -16,3 +16,5 @@ switchover loses the guest.
 
 **Test.** `test_migration_fails_if_the_destination_cannot_hold_the_volume` and `test_switchover_waits_for_the_end_of_an_outage_at_the_destination` in
 `tests/cluster/test_vm_migration_faults.py`.
+`test_guest_holds_its_volume_after_an_outage_that_outlasts_post_copy` in `tests/cluster/test_vm_post_copy.py` is expected to fail. The source's gateway cannot keep the volume
+for that guest, because QEMU's calls and exit are the same after a save, which must release it.

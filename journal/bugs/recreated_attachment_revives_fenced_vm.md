@@ -16,3 +16,6 @@ data.
 
 **Test.** `test_fenced_vm_does_not_return_under_a_later_attachment_of_its_name` and `test_uri_does_not_reach_a_later_attachment_of_its_name` in
 `tests/cluster/test_named_attachments.py`.
+
+**What remains.** Without the id, a fenced TCP client's reconnect has the same bytes as the first connection of the later attachment's client, which release 0.4 documents.
+`test_fenced_vm_on_tcp_without_an_id_does_not_reach_a_later_attachment` in `tests/cluster/test_indistinguishable_clients.py` is expected to fail.

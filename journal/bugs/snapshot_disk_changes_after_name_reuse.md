@@ -15,3 +15,4 @@ Status: fixed
 **What remains.** An export name without an id selects by name at each connection, like that of a volume. NBD does not tell a reconnect from a new client.
 
 **Test.** `RenamedVolumeTest.SnapshotIdExcludesALaterSnapshotOfThatName`.
+`test_disk_without_an_id_does_not_change_to_a_later_snapshot` in `tests/cluster/test_indistinguishable_clients.py` is expected to fail.

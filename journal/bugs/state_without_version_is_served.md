@@ -13,6 +13,8 @@ not noticed on NBD.
 **Fix.** On vhost-user, where `loadvm` let the guest read and write, the gateway now notices the load: QEMU asks for a new in-flight region only after a reset, and a
 driver then starts with empty rings. Rings that have been used, with no token since the last stop, outdate the guest. For NBD no signal was found. QEMU's own reads cover
 a whole pflash image, so no range or count separates them from the guest's, and a time limit would pass a fast restore and fail a slow start.
+Refusing those reads is no option either: until `Load` would come, this QEMU does exactly what the destination of an ordinary migration or restore does. The guest time in `/proc` is counted in
+ticks and only under KVM, so it would show a running guest after its first reads.
 
 **Cost.** On vhost-user, `loadvm` of a state without the object needs an unverified handover, even if nothing has written.
 

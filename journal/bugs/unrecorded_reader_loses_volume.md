@@ -15,3 +15,5 @@ Found by a model that tested the store, on release 0.4.0.
 processes.
 
 **Test.** `OwnershipPolicyTest.ReadersBeyondTheCapacityOfTheRecordKeepWritersOut`.
+`OwnershipPolicyTest.ReaderBeyondTheLastReaderGroupKeepsWritersOut` is expected to fail. Such a reader loses its disk, and reads nothing wrong. Refusing it would stop
+VMs that release 0.4 serves, and a mark in the record for all further readers would never be removed, because nobody knows the last of them.

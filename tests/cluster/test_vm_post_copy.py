@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.attachments import on_qemu_10, on_vhost_user
+from harness.attachments import on_nbd, on_qemu_10, on_vhost_user
 from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.processes import run_command, wait_until
 from harness.scripted_vm import get_start_error, get_vm_arguments
@@ -23,6 +23,10 @@ class LostGuestError(Exception):
 
 class PausedMigrationError(Exception):
     """The destination has stopped receiving pages."""
+
+
+class UnheldVolumeError(Exception):
+    """The volume of a running guest has no holder."""
 
 
 MAY_PAUSE = pytest.mark.xfail(strict=False, raises=PausedMigrationError,
@@ -141,6 +145,21 @@ def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_
         cluster.start(*names)
     destination.write(0, "c")
     assert destination.read(1) == "b"
+
+
+@on_nbd
+@pytest.mark.xfail(strict=True, raises=UnheldVolumeError,
+                   reason="journal/bugs/migrated_vm_has_no_attachment.md")
+def test_guest_holds_its_volume_after_an_outage_that_outlasts_post_copy(cluster, hosts):
+    source, destination = start_pre_copy_phase(hosts)
+    cluster.kill("gateway1")
+    start_post_copy_phase(source, destination)
+    complete_post_copy(source, destination)
+    source.kill()
+    cluster.wait_until(lambda: source.pid not in [
+        holder["process_id"] for holder in hosts.volume.get_info()["holders"]], "the source leaves")
+    if not hosts.volume.get_info()["holders"]:
+        raise UnheldVolumeError(hosts.volume.name)
 
 
 @pytest.mark.parametrize("front_end, qemu_version, name", [

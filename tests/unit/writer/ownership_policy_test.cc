@@ -1,6 +1,7 @@
 #include "writer/ownership_policy.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 
@@ -290,6 +291,24 @@ TEST_F(OwnershipPolicyTest, ReadersBeyondTheCapacityOfTheRecordKeepWritersOut) {
   if (last_reader.holder) last_reader.holder->is_last_reader = true;
   Leave(last_reader);
   EXPECT_THAT(ListGateways(), IsEmpty());
+}
+
+// It is expected to fail: journal/bugs/unrecorded_reader_loses_volume.md.
+TEST_F(OwnershipPolicyTest, ReaderBeyondTheLastReaderGroupKeepsWritersOut) {
+  constexpr uint32_t kGatewayCount = 100;
+  const auto make_reader = [](uint32_t id) {
+    return MakeVm(std::to_string(id), id, {id, {kFirstVersion}}, /*is_read_only=*/true);
+  };
+  StartSource();
+  Leave(source_);
+  for (uint32_t id = 1; id <= kGatewayCount; ++id) Commit(make_reader(id));
+  for (uint32_t id = 1; id < kGatewayCount; ++id) {
+    OwnershipSession reader = make_reader(id);
+    if (reader.holder) reader.holder->is_last_reader = true;
+    Leave(reader);
+  }
+  const RefusalReason reason = Apply(MakeVm("a", 200, {200}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reason, RefusalReason::kInUse), "kInUse");
 }
 
 TEST_F(OwnershipPolicyTest, RecordNeverExceedsItsSizeLimit) {
