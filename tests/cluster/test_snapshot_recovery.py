@@ -131,6 +131,7 @@ def test_catalog_regains_snapshots_and_clones(cluster, directory, etcd_fault):
     cluster.wait_until(lambda: cluster.run("catalog", "rebuild", check=False).returncode == 0
                        and len(cluster.get_status()["volumes"]) == len(model.volumes),
                        "the catalog is rebuilt")
+    cluster.wait_until(lambda: cluster.get_status()["gateways"], "gateway0 has registered again")
     model.assert_cluster_matches()
     for clone, *arguments in [("late", "snapshot", "delete", "base", "fourth"),
                               ("grandchild", "snapshot", "delete", "child", "first"),
