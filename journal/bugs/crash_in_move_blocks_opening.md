@@ -1,6 +1,6 @@
 # After a crash in a move, a store on a full file system does not open
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -17,6 +17,13 @@ sparse log. `src/store/extent_reclaimer.cc` skips moved replicas, so nothing rep
 
 **Related.** `src/store/checkpoint_log.cc` ([split_blocks_opening_on_full_file_system](split_blocks_opening_on_full_file_system.md)).
 
-**Attempts.** None. An untried fix: open the store, and keep only the moved replica offline until that checkpoint is durable.
+**Fix.** The store opens once that checkpoint has found the file system full, and the target serves the replica. The wait had protected two things: the target's
+move id, by which a recovery ignores the source's copy, and the extents that this copy maps. Only a checkpoint can drop either. So the other shards write no
+checkpoint until the source's is durable, and behave meanwhile as if their own had no space. A deletion discards its extents without one.
 
-**Test.** `tests/reproductions/store/crash_in_move_blocks_opening.py` is expected to fail.
+Keeping the moved replica offline was rejected, because its deletion might be the only way to free space. If two shards are sources, they would wait for each other,
+so that store still waits to open. No release has moved replicas from two shards at once.
+
+**Cost.** While the source's checkpoint has no space, no journal of the store is freed.
+
+**Test.** `ShardMoveTest.StoreOpensOnAFullFileSystemAfterAPowerCutAtAnyWrite` and `ShardMoveTest.SourceThatWaitsForSpaceDoesNotRestoreADeletedReplica`.

@@ -18,7 +18,8 @@ The read now gets the 30 s of a compaction's other reads, once for each page.
 
 **Cost.** One more read of a page that was unreadable, and that wait if it stays so.
 
-**What remains.** A move between shards passes on an extent's version, and not its lost flag. The guess then decides, as before. So it does
-while the whole device fails every read: waiting for that device would fill its journal, and its replicas could no longer vote for their replacement.
+A move between shards at first passed on an extent's version without its lost flag, so the guess decided in the target. It now passes both.
 
-**Test.** `UnreadableHomePageTest`.
+**What remains.** The guess still decides while the whole device fails every read: waiting for that device would fill its journal, and its replicas could no longer vote for their replacement.
+
+**Test.** `UnreadableHomePageTest`, of which `DroppedWritesMakeNoHolesAfterAMove` has the move.

@@ -1,6 +1,6 @@
 # A store whose split fills the file system does not open
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -19,6 +19,8 @@ checkpoint mirror, a few lines below, does continue in the background.
 
 **Related.** `src/store/store_boot.cc` ([crash_in_move_blocks_opening](crash_in_move_blocks_opening.md)).
 
-**Attempts.** None. An untried fix: repair a root in the background too, or allocate mirror 0's blocks before the superblock is written.
+**Fix.** A recovery repairs a root as it repairs a mirror: in the background, once the write has found the file system full. The next checkpoint and the next root wait for that repair.
 
-**Test.** `tests/reproductions/store/split_blocks_opening_on_full_file_system.py` is expected to fail.
+**Cost.** The root has one copy until there is space.
+
+**Test.** `SplitTest.StoreOpensIfItsFileSystemFillsAtAnyWrite`.

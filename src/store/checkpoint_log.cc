@@ -101,7 +101,8 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   const std::optional<uint64_t> root_position = co_await ReadRoot();
   if (!root_position)
     co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
-  co_await WriteRoot(*root_position);
+  repair_tasks_.Spawn(RepairRoot(*root_position));
+  co_await WaitUntilRepairedOrOutOfSpace();
   written_position_ = root_position_ = *root_position;
   // Write stays within one lap of root_position_, which never exceeds either copy of the root.
   stale_end_position_ = root_position_ + superblock_.checkpoint_log_size;
@@ -142,8 +143,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     const Buffer& record = records[first ? 0 : 1];
     if (!first || !second)
       repair_tasks_.Spawn(RepairMirror(first ? 1 : 0, written_position_, record));
-    while (repair_tasks_.GetTaskCount() > 0 && !device_.IsWaitingForSpace())
-      co_await repaired_.Wait(kNoSpacePollInterval);
+    co_await WaitUntilRepairedOrOutOfSpace();
     if (checkpoint.is_full) {
       full_checkpoint_position_ = written_position_;
       full_checkpoint_size_ = record.size();
@@ -153,6 +153,20 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   }
   prepared_position_ = written_position_;
   co_return Status();
+}
+
+Task<> CheckpointLog::WaitUntilRepairedOrOutOfSpace() {
+  while (repair_tasks_.GetTaskCount() > 0 && !device_.IsWaitingForSpace())
+    co_await repaired_.Wait(kNoSpacePollInterval);
+}
+
+Task<> CheckpointLog::WaitUntilRepaired() {
+  while (repair_tasks_.GetTaskCount() > 0) co_await repaired_.Wait();
+}
+
+Task<> CheckpointLog::RepairRoot(uint64_t position) {
+  co_await WriteRoot(position);
+  repaired_.NotifyAll();
 }
 
 Task<> CheckpointLog::RepairMirror(size_t mirror, uint64_t position, Buffer record) {
@@ -291,7 +305,7 @@ Task<> CheckpointLog::EraseStaleCheckpoint(uint64_t position) {
 
 Task<> CheckpointLog::Write(BufferList record) {
   // A repair that waits for space must not land on a later lap of the log.
-  while (repair_tasks_.GetTaskCount() > 0) co_await repaired_.Wait();
+  co_await WaitUntilRepaired();
   const uint64_t log_size = superblock_.checkpoint_log_size;
   const uint64_t size = GetTotalSize(record);
   const uint64_t end_position = written_position_ + size;
@@ -335,6 +349,7 @@ Task<> CheckpointLog::Compact(uint64_t full_checkpoint_position) {
   co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0,
                           header_.GetFormatVersion() >= kFeatureFormatVersion);
   co_await device_.Sync();
+  co_await WaitUntilRepaired();  // The repair of the earlier root must not land on the new one.
   while (is_scrubbing_) co_await scrubbed_.Wait();
   co_await WriteRoot(full_checkpoint_position);
   co_await DiscardBefore(full_checkpoint_position);

@@ -72,6 +72,9 @@ class CheckpointLog {
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
   Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, uint64_t position,
                                                Buffer& record);
+  Task<> WaitUntilRepairedOrOutOfSpace();
+  Task<> WaitUntilRepaired();
+  Task<> RepairRoot(uint64_t position);
   Task<> RepairMirror(size_t mirror, uint64_t position, Buffer record);
   Task<> RunScrub();
   // Both cover the log from the root to `end_position`.

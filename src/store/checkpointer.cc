@@ -96,10 +96,23 @@ Task<> Checkpointer::Add(RoundResult round) {
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
 }
 
+// A checkpoint could drop the move id by which a recovery ignores the source's copy of a replica,
+// or free an extent that the copy still maps.
+Task<> Checkpointer::WaitForMoveSource() {
+  core_.device.SetWaitingForOtherShard(true);
+  while (core_.shared->move_source_count > 0) {
+    reclaimer_.DiscardDeletedReplicas();
+    co_await Sleep(core_.loop, kNoSpacePollInterval);
+  }
+  core_.device.SetWaitingForOtherShard(false);
+  core_.waits_for_move_source = false;
+}
+
 Task<> Checkpointer::FinishRounds() {
   while (!pending_.empty()) {
     RoundResult& round = pending_.front().round;
     const TimePoint start_time = core_.loop.GetTime();
+    if (core_.waits_for_move_source) co_await WaitForMoveSource();
     if (round.needs_sync) co_await core_.device.Sync();
     co_await core_.checkpoints.Write(std::move(pending_.front().record));
     core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());

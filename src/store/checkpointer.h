@@ -46,6 +46,7 @@ class Checkpointer {
     RoundResult round;
   };
 
+  Task<> WaitForMoveSource();
   Task<> FinishRounds();
   void RunCallbacks(RoundResult& round);
 

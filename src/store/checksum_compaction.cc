@@ -11,7 +11,7 @@
 namespace walbd {
 namespace {
 
-// An exported replica is offline until the compaction ends.
+// The store does not serve until the compaction ends.
 constexpr size_t kMaxConcurrentExportGroups = 32;
 constexpr size_t kGroupsPerSync = 256;
 constexpr Duration kReadRetryDelay = 500ms;
@@ -103,7 +103,8 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   DeltaPage delta(superblock_, write.group_index, old_page, min_versions_[write.group_index]);
   const ExtentSet imported_extents = std::exchange(group.is_importing, {});
   for (uint32_t slot = 0; slot < kGroupExtents; ++slot) {
-    if (imported_extents[slot]) delta.ResetExtent({first_extent + slot, group.home_versions[slot]});
+    if (imported_extents[slot])
+      delta.ResetExtent({first_extent + slot, group.home_versions[slot], group.is_home_lost[slot]});
   }
   const ExtentSet exported_extents = std::exchange(group.is_exporting, {});
   // Memory repairs what a damaged sector has lost.
@@ -144,7 +145,11 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
     if (exported_extents[slot])
       group.home_versions[slot] = delta.GetHomeVersion(first_extent + slot);
   }
-  if (exported_extents.any()) RemoveExtents(group, exported_extents);
+  if (exported_extents.any()) {
+    group.is_home_lost =
+        (group.is_home_lost & ~exported_extents) | (delta.GetLostExtents() & exported_extents);
+    RemoveExtents(group, exported_extents);
+  }
   write.delta_page = delta.Encode();
 }
 

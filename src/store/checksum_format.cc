@@ -207,6 +207,7 @@ void DeltaPage::ResetExtent(HomePageVersion home_page) {
   const size_t slot = home_page.extent % kSectorExtents;
   sector.ClearExtent(slot);
   sector.versions.home_pages[slot] = home_page.version;
+  if (home_page.is_lost) MarkLost(home_page.extent);
 }
 
 uint8_t DeltaPage::GetHomeVersion(uint32_t extent) const {

@@ -34,6 +34,7 @@ struct ChecksumUpdate {
 struct HomePageVersion {
   uint32_t extent = 0;
   uint8_t version = 0;
+  bool is_lost = false;  // The page may have missed its write, and still be valid under `version`.
 };
 
 // The checksums of a group of extents that are newer than their home pages. Each sector serves four
@@ -68,7 +69,7 @@ class DeltaPage {
   void AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page);
   // Makes the checksums of `extent` without an entry unknown, whatever its home page holds.
   void MarkLost(uint32_t extent);
-  // Forgets what the page has for the extent, whose home page has all of its checksums.
+  // Forgets what the page has for the extent, whose home page has all of its known checksums.
   void ResetExtent(HomePageVersion home_page);
   uint8_t GetHomeVersion(uint32_t extent) const;
   Buffer Encode() const;

@@ -158,8 +158,9 @@ void ChecksumTable::StartExport(uint32_t extent) {
 HomePageVersion ChecksumTable::FinishExport(uint32_t extent) {
   --export_count_;
   const Group& group = GetGroup(extent);
-  WALBD_CHECK(group.is_removed[extent % kGroupExtents]);
-  return {extent, group.home_versions[extent % kGroupExtents]};
+  const size_t slot = extent % kGroupExtents;
+  WALBD_CHECK(group.is_removed[slot]);
+  return {extent, group.home_versions[slot], group.is_home_lost[slot]};
 }
 
 void ChecksumTable::StartImport(HomePageVersion home_page) {
@@ -168,6 +169,7 @@ void ChecksumTable::StartImport(HomePageVersion home_page) {
   WALBD_CHECK(group.is_removed[slot]);
   group.is_importing[slot] = true;
   group.home_versions[slot] = home_page.version;
+  group.is_home_lost[slot] = home_page.is_lost;
 }
 
 void ChecksumTable::Restore(uint32_t extent) {

@@ -136,6 +136,7 @@ class ChecksumTable {
     std::vector<ChecksumUpdate> compacting_updates;
     std::array<std::unique_ptr<Page>, kGroupExtents> pages;
     std::array<uint8_t, kGroupExtents> home_versions{};  // Of exported and imported extents.
+    ExtentSet is_home_lost;                              // Likewise.
   };
 
   struct GroupWrite {

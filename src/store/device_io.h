@@ -101,6 +101,12 @@ class StoreDevice {
   bool IsWaitingForSpace(uint64_t end_offset = UINT64_MAX) const {
     return !no_space_offsets_.empty() && *no_space_offsets_.begin() < end_offset;
   }
+  // A checkpoint that waits for such a write of another shard counts as one too.
+  void SetWaitingForOtherShard(bool is_waiting) {
+    constexpr uint64_t kOffset = UINT64_MAX - 1;
+    no_space_offsets_.erase(kOffset);
+    if (is_waiting) no_space_offsets_.insert(kOffset);
+  }
   // See Store::DescribeDeviceFault and Store::IsDeviceWriteOnly.
   std::string DescribeFault() const;
   bool IsWriteOnly() const;

@@ -123,6 +123,7 @@ class DiskStore final : public Store {
   absl::btree_map<uint64_t, std::unique_ptr<StoredReplica>> logs_;
   uint64_t boot_count_ = 0;
   uint64_t progress_offset_ = 0;
+  uint64_t unfinished_move_count_ = 0;  // Of the moves from this shard that Boot has resumed.
   bool was_closed_cleanly_ = false;
 };
 

@@ -92,6 +92,8 @@ class SharedStore {
   // A shard could not read a block of its checkpoint log.
   std::atomic<bool> has_checkpoint_read_error = false;
   std::atomic<bool> has_damaged_last_batch = false;  // Shard 0 sets it from its property.
+  // The shards whose checkpoints still have a replica that another shard has adopted.
+  std::atomic<uint32_t> move_source_count = 0;
 
  private:
   static constexpr Duration kSmallRequestRetention = 10s;

@@ -17,6 +17,8 @@
 namespace walbd {
 namespace {
 
+constexpr Duration kMovePollInterval = 1ms;
+
 bool IsOutOfSpace(const Status& status) {
   return !status && status.error().code == ErrorCode::kNoSpace;
 }
@@ -150,13 +152,17 @@ Task<Status> DiskStore::Boot() {
   boot_count_ = std::max(findings.max_boot_count, expected.boot_count) + 1;
   progress_offset_ = ComputeRestartProgress(findings) - state.position;
   shared_.SetProgress(core_.shard_index, GetShardProgress());
+  unfinished_move_count_ = std::ranges::count(core_.replicas, true, &ReplicaRecord::has_moved);
+  if (unfinished_move_count_ > 0) ++shared_.move_source_count;
   if (Status ready = co_await WaitForAllShards(); !ready) co_return ready;
 
   std::vector<std::shared_ptr<ReplicaRecord>> moved_replicas;
-  OperationCounter removals;
+  const auto on_removed = [this] {
+    if (--unfinished_move_count_ == 0) --shared_.move_source_count;
+  };
   for (const auto& record : core_.replicas) {
     if (record->has_moved && record->is_deleted) {
-      RemoveMovedReplica(*record, removals.Start());
+      RemoveMovedReplica(*record, on_removed);
     } else if (record->has_moved) {
       moved_replicas.push_back(record);
     } else if (!record->is_deleted) {
@@ -173,12 +179,17 @@ Task<Status> DiskStore::Boot() {
   co_await JournalStoreRecord(is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot,
                               progress_offset_);
   if (delays_flusher) StartFlushing();
-  // The target must not change a moved replica while a checkpoint of the source has it.
-  for (const auto& record : moved_replicas) RemoveMovedReplica(*record, removals.Start());
-  co_await removals.WaitUntilAtMost(0);
+  for (const auto& record : moved_replicas) RemoveMovedReplica(*record, on_removed);
+  // A deletion can free a full file system only once the store is open. The other shards then
+  // suspend their checkpoints, so two sources would wait for each other.
+  while (unfinished_move_count_ > 0 &&
+         !(core_.device.IsWaitingForSpace() && shared_.move_source_count == 1)) {
+    co_await Sleep(core_.loop, kMovePollInterval);
+  }
   core_.PublishReservation();
   if (Status booted = co_await WaitForAllShards(); !booted) co_return booted;
   if (is_first_shard && is_suspect) co_await RecordJournalDamage(JournalDamage::kNone);
+  core_.waits_for_move_source = unfinished_move_count_ == 0 && shared_.move_source_count > 0;
   co_return co_await WaitForAllShards();
 }
 

@@ -52,6 +52,9 @@ struct StoreCore {
   // The store is open only for its split, which records the state at one instant. No background
   // work may change that state.
   bool is_open_for_split = false;
+  // The store has opened before another shard had space to finish its moves. Until that shard has,
+  // this one writes no checkpoint.
+  bool waits_for_move_source = false;
   StoreStatistics statistics;
   DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.

@@ -188,6 +188,25 @@ TEST_P(UnreadableHomePageTest, DroppedWritesMakeNoHoles) {
   simulation_.RunTask(LoadAndVerify(0));
 }
 
+TEST_P(UnreadableHomePageTest, DroppedWritesMakeNoHolesAfterAMove) {
+  simulation_.RunTask(Compact());
+  const uint64_t offset = superblock_.GetChecksumPageOffset(0);
+  const std::vector<uint8_t> old_page = disk_.ReadBytes(offset, kBlockSize);
+  disk_.FailNextReads(offset, UINT32_MAX);
+  for (uint16_t index = 0; index < GetParam(); ++index) {
+    Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
+    if (index + 1 == GetParam()) table_->StartExport(0);
+    simulation_.RunTask(Compact());
+    disk_.WriteBytes(offset, old_page);
+  }
+  table_->StartImport(table_->FinishExport(0));
+  simulation_.RunTask(Compact());
+  disk_.CancelFailures();
+  Restart();
+  expected_[0].fill(superblock_.GetUnknownChecksum());
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
 TEST_P(UnreadableHomePageTest, WriteThatRepairsThePageLosesNothing) {
   simulation_.RunTask(Compact());
   for (uint16_t index = 0; index < GetParam(); ++index) {

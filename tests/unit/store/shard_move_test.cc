@@ -137,6 +137,27 @@ TEST_P(SplitTest, FullFileSystemPostponesIt) {
   EXPECT_TRUE(SummarizeReplica(harness) == expected);
 }
 
+TEST_P(SplitTest, StoreOpensIfItsFileSystemFillsAtAnyWrite) {
+  const ReplicaSummary expected = PopulateReplica(harness);
+  const sim::DiskImage image = harness.disk.TakeSnapshot();
+  AllowSplit();
+  for (int write_index = 0, remaining_count = -1; remaining_count < 0; ++write_index) {
+    remaining_count = write_index;
+    harness.disk.GetOptions().get_extra_delay = [&](auto operation, uint64_t, uint64_t) {
+      if (operation == sim::DiskOperation::kWrite && remaining_count-- == 0)
+        harness.disk.SetFileSystemFull(true);
+      return Duration::zero();
+    };
+    harness.RestartFromImage(image);
+    harness.disk.GetOptions().get_extra_delay = nullptr;
+    harness.disk.SetFileSystemFull(false);
+    ASSERT_TRUE(SummarizeReplica(harness) == expected) << write_index;
+    harness.Restart();
+    ASSERT_EQ(harness.GetShardCount(), 3U);
+    ASSERT_TRUE(SummarizeReplica(harness) == expected) << write_index;
+  }
+}
+
 TEST_P(SplitTest, OldCopyIsStillDetected) {
   harness.CreateReplica(kMovedReplicaId, 64);
   sim::DiskImage old_image = harness.disk.TakeSnapshot();
@@ -236,6 +257,42 @@ TEST_F(ShardMoveTest, PowerCutAtAnyWriteLeavesOneIntactReplica) {
   }
   EXPECT_GT(std::ranges::min(shard_counts), 0U);
   EXPECT_GT(harness.simulation.GetEventCounts().at("store.move_resumed"), 0U);
+}
+
+TEST_F(ShardMoveTest, StoreOpensOnAFullFileSystemAfterAPowerCutAtAnyWrite) {
+  for (sim::DiskImage& image :
+       harness.CollectWriteCrashImages([this] { MoveReplicaTo(harness, 1); })) {
+    harness.disk.SetFileSystemFull(true);
+    harness.RestartFromImage(std::move(image));
+    ASSERT_EQ(harness.GetReplicas().size(), 1U);
+    ASSERT_EQ(harness.Read(harness.GetReplica(kMovedReplicaId), kMovedBlocks), expected.tags);
+    harness.DeleteReplica(kMovedReplicaId);
+    harness.disk.SetFileSystemFull(false);
+    harness.Restart();
+    ASSERT_EQ(harness.GetReplicas().size(), 0U);
+  }
+}
+
+// Only the target has space for a checkpoint, which would drop the move id.
+TEST_F(ShardMoveTest, SourceThatWaitsForSpaceDoesNotRestoreADeletedReplica) {
+  const auto transfer = harness.simulation.RunTask(harness.store->DetachReplica(kMovedReplicaId));
+  ASSERT_TRUE(harness.simulation.RunTask(harness.GetShard(1).AdoptReplica(transfer)));
+  const RingRegion source_log = harness.GetShardView(0).GetCheckpointLog(0);
+  harness.disk.SetFileSystemFull(true);
+  harness.Restart();
+  harness.SetDelay(sim::DiskOperation::kWrite, source_log, 1min);
+  harness.disk.SetFileSystemFull(false);
+  harness.DeleteReplica(kMovedReplicaId);
+  // It would take the deleted replica's extents if they were free.
+  ReplicaLog& new_log = harness.CreateReplica(2, 1, 1);
+  harness.AppendStable(new_log, MakeWrite({0, 1}, 50));
+  harness.simulation.RunFor(5s);
+  harness.disk.GetOptions().get_extra_delay = nullptr;
+  harness.Restart();
+  EXPECT_EQ(harness.FindReplica(kMovedReplicaId), nullptr);
+  harness.WaitUntilDrained();
+  harness.Restart();
+  EXPECT_EQ(harness.Read(harness.GetReplica(2), {0, 1}), Tags{50});
 }
 
 TEST_F(ShardMoveTest, ChecksumsFromAnEarlierStayInAShardDoNotReturn) {
