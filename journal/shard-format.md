@@ -82,7 +82,7 @@ random writes would be offline for 5 to 16 s (extrapolated). Evicting while the 
 
 The source's deletion was first reported through the queue that discards extents, where it could wait for minutes behind a large deletion. It is now reported with its checkpoint.
 
-A move waits on a full file system, and so does an opening that has to finish one.
+Since release 0.4, moves run [only while a store opens](shard-moves.md), and a full file system ends them.
 
 ## Tests
 

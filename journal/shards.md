@@ -1,6 +1,6 @@
 # Shards in the node: routing, threads and moves
 
-[shard-format.md](shard-format.md) has the design on disk.
+[shard-format.md](shard-format.md) has the design on disk. The moves and the balancer below were [removed after release 0.4](shard-moves.md).
 
 ## Problem
 

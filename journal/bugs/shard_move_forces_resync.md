@@ -1,6 +1,6 @@
 # A move between shards forces a resync
 
-Status: open
+Status: fixed
 
 Found by a model that tested the system at its limits.
 
@@ -17,10 +17,11 @@ their compactions, during which it misses 45,000 to 73,000 entries here. The pee
 journal, 256 MiB, which the same saturated shard overwrites in about 0.4 s (computed). `ShardBalancer::PlanMoves`
 (`src/replica/shard_balancer.cc`) does not compare the two.
 
-**Related.** In one of three runs of the control, the move of a small volume forced a resync too.
+In one of three runs of the control, the move of a small volume forced a resync too. A move's duration has a part that does not depend on the replica:
+each step of its four checkpoints waits for an iteration of a saturated loop. That took [70 to 530 ms](../shards.md#moves) for small volumes, against the journal's 0.4 s.
 
-**Attempts.** None. An untried fix: write the home pages while the replica still serves, or let the target journal its entries during the
-move.
+**Fix.** No replica moves while its store serves. The balancer, the turns by the clock and the guess about the peers are gone.
 
-**Test.** `tests/reproductions/limits/shard_move_forces_resync.py` is expected to fail. It uses smaller volumes, and limits the CPU time of
-each node so that a shard saturates on a busy machine.
+**Cost.** Busy volumes that share a shard keep sharing its thread. [The decision](../shard-moves.md) has the measurements.
+
+**Test.** `ShardTest.SaturatedShardKeepsTheReplicasThatQuorumsNeed`.

@@ -1,6 +1,6 @@
 # A move between shards removes a quorum
 
-Status: open
+Status: fixed
 
 Found by a model that tested the system at its limits.
 
@@ -20,8 +20,8 @@ move, so the balancer takes exactly these. `IsTurnToMove` separates the starts b
 
 **Related.** The same check admits a move while a peer is moving, paused or resyncing.
 
-**Attempts.** None. An untried fix: let the writer report whether every member follows, or grant each move, and require that in
-`Replica::IsMovable`.
+**Fix.** No replica moves while its store serves. The balancer, the turns by the clock and the guess about the peers are gone.
 
-**Test.** `tests/reproductions/limits/shard_move_removes_quorum.py` is expected to fail. It uses smaller volumes, and limits the CPU time of
-each node so that a shard saturates on a busy machine.
+**Cost.** Busy volumes that share a shard keep sharing its thread. [The decision](../shard-moves.md) has the measurements.
+
+**Test.** `ShardTest.SaturatedShardKeepsTheReplicasThatQuorumsNeed`.

@@ -8,6 +8,6 @@ Found by the simulator. No release had it.
 
 **Cause.** An index counts as lost after 30 s of read errors. A move to another shard loads the replica again, which restarted that timeout.
 
-**Fix.** A replica does not move while the timeout runs.
+**Fix.** A replica does not move while the timeout runs. Since then, [none moves](../shard-moves.md) while its store serves.
 
 **Test.** `RandomRunTest.SeedsWithSnapshotsPassAndImportThem`, by `walbd_sim --seed 94 --shards --snapshots`.

@@ -1,6 +1,6 @@
 # Moves between shards stop reads on a full file system
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -20,7 +20,9 @@ cancellation. `src/replica/follower.cc` does not notice the offline peer of a vo
 **Related.** A file system that fills during a move, or only in the target shard's log (`DiskStore::FinishMove`). See also
 [crash_in_move_blocks_opening](crash_in_move_blocks_opening.md) and [shard_move_removes_quorum](shard_move_removes_quorum.md).
 
-**Attempts.** None. An untried fix: allocate the move's log and page space before the replica is released, or cancel the move at the first
-ENOSPC. Report a moving replica as not current.
+**Fix.** No replica moves while its store serves. The moves that follow a split run while the store opens. At the first write that finds the file
+system full, the store abandons them as a crash would, and opens again without them.
 
-**Test.** `tests/reproductions/store/shard_moves_stop_reads_on_full_file_system.py` is expected to fail.
+**Cost.** Busy volumes that share a shard keep sharing its thread. [The decision](../shard-moves.md) has the measurements.
+
+**Test.** `ShardTest.SaturatedShardKeepsTheReplicasThatQuorumsNeed` and `DistributionTest.StoreServesIfItsFileSystemFillsDuringIt`.

@@ -2,13 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/codec.h"
 #include "io/uring_loop.h"
 #include "replica/replica_metadata.h"
 
 namespace walbd {
 namespace {
+
+constexpr Duration kMovePollInterval = 10ms;
 
 // Waits for all of `futures`, and returns the first error.
 Task<Status> AwaitStatuses(std::vector<Future<Status>> futures) {
@@ -24,6 +28,11 @@ uint64_t SumShardReplicaIds(Store& shard) {
   uint64_t sum = 0;
   for (const ReplicaLog* log : shard.GetReplicas()) sum += log->GetReplicaId();
   return sum;
+}
+
+std::string DescribeShardFault(const Store& shard) {
+  const std::string shortage = shard.DescribeSpaceShortage();
+  return shortage.empty() ? shard.DescribeDeviceFault() : shortage;
 }
 
 // A store with one shard can use further cores only for system calls. The simulator has none.
@@ -98,8 +107,83 @@ Task<Status> StoreShards::OpenShards(std::unique_ptr<Device> device,
   if (!first_shard) co_return std::unexpected(first_shard.error());
   (*first_shard)->SetFailureHandler([this](Error error) { on_failure_(std::move(error)); });
   const Status opened = co_await std::move(further_openings);
-  if (opened) first_shard_ = std::move(*first_shard);
-  co_return opened;
+  if (!opened) co_return opened;
+  const Status distributed = co_await DistributeReplicas(**first_shard);
+  if (distributed) first_shard_ = std::move(*first_shard);
+  co_return distributed;
+}
+
+Task<std::vector<ShardMove>> StoreShards::PlanMoves(Store& first_shard) {
+  auto futures = CallHosts([](ShardHost& host) { return host.GetStore().GetReplicas().size(); });
+  std::vector<uint64_t> further_counts;
+  for (auto& future : futures) {
+    const uint64_t count = co_await future;
+    if (1 + further_counts.size() < thread_count_) further_counts.push_back(count);
+  }
+  ReplicaIdsByVolume replica_ids;
+  for (const ReplicaLog* log : first_shard.GetReplicas()) {
+    if (ReplicaMetadata metadata; Decode(log->GetMetadata(), metadata))
+      replica_ids[metadata.layout.volume_id].push_back(log->GetReplicaId());
+  }
+  co_return PlanDistribution(replica_ids, further_counts);
+}
+
+Task<std::string> StoreShards::DescribeCheckpointFault(Store& first_shard) {
+  auto futures = CallHosts([](ShardHost& host) { return DescribeShardFault(host.GetStore()); });
+  std::string fault = DescribeShardFault(first_shard);
+  for (auto& future : futures) {
+    std::string shard_fault = co_await future;
+    if (fault.empty()) fault = std::move(shard_fault);
+  }
+  co_return fault;
+}
+
+Task<> StoreShards::MoveReplica(Store& first_shard, ShardMove move, size_t& moved_count) {
+  const std::shared_ptr<const ReplicaTransfer> transfer =
+      co_await first_shard.DetachReplica(move.replica_id);
+  auto adopted = hosts_[move.target_index - 1].GetHandle().Call(
+      loop_, [transfer](ShardHost& host) { return host.GetStore().AdoptReplica(transfer); });
+  const Result<ReplicaLog*> log = co_await adopted;
+  if (!log) {
+    spdlog::warn("replica {:016x} stays in shard 0: {}", move.replica_id, log.error().message);
+    first_shard.CancelMove(move.replica_id);
+    co_return;
+  }
+  co_await first_shard.FinishMove(move.replica_id);
+  ++moved_count;
+}
+
+// After a crash, peers may need the entries that the journal retains, and a move drops those.
+Task<Status> StoreShards::DistributeReplicas(Store& first_shard) {
+  if (used_host_count_ == 0) co_return Status();
+  const std::vector<ShardMove> moves = co_await PlanMoves(first_shard);
+  if (moves.empty()) co_return Status();
+  const uint64_t store_id = first_shard.GetIdentity().store_id;
+  std::string fault = co_await DescribeCheckpointFault(first_shard);
+  if (fault.empty() && !first_shard.WasClosedCleanly()) fault = "it was not stopped cleanly";
+  if (!fault.empty()) {
+    spdlog::warn("store {:016x} leaves {} excess replicas in shard 0 until its next restart: {}",
+                 store_id, moves.size(), fault);
+    co_return Status();
+  }
+
+  spdlog::info("store {:016x} distributes {} replicas among its shards before it serves", store_id,
+               moves.size());
+  const TimePoint start_time = loop_.GetTime();
+  size_t moved_count = 0;
+  TaskGroup move_tasks;  // Concurrent moves share their checkpoints.
+  for (const ShardMove& move : moves) move_tasks.Spawn(MoveReplica(first_shard, move, moved_count));
+  while (move_tasks.GetTaskCount() > 0) {
+    co_await Sleep(loop_, kMovePollInterval);
+    fault = co_await DescribeCheckpointFault(first_shard);
+    if (fault.empty()) continue;
+    loop_.CountEvent("node.distribution_abandoned");
+    spdlog::warn("store {:016x} stops distributing its replicas: {}", store_id, fault);
+    co_return MakeError(ErrorCode::kIo, "cannot distribute its replicas: {}", fault);
+  }
+  spdlog::info("store {:016x} has moved {} replicas to other shards in {} ms", store_id,
+               moved_count, (loop_.GetTime() - start_time) / 1ms);
+  co_return Status();
 }
 
 Task<Status> StoreShards::StartServer(ReplicaOptions options) {

@@ -4,9 +4,11 @@
 #include <deque>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/task.h"
+#include "node/replica_distribution.h"
 #include "node/shard_host.h"
 #include "replica/store_server.h"
 #include "store/store.h"
@@ -24,6 +26,9 @@ class StoreShards {
               Callback<Error> on_failure);
 
   // Fails as Store::Open does. Every handle of the device is closed after a failure.
+  //
+  // It distributes the replicas that a split has left in shard 0, if the store was closed cleanly.
+  // If the device cannot complete that, it fails with kIo, and the next opening omits it.
   Task<Status> Open(std::unique_ptr<Device> device, StoreOptions options);
   // Starts the replicas of every shard. The server does not listen yet.
   Task<Status> StartServer(ReplicaOptions options);
@@ -51,6 +56,11 @@ class StoreShards {
   // Starts `function(ShardHost&)` for each further shard of this opening, and returns the futures.
   auto CallHosts(const auto& function);
   Task<Status> OpenShards(std::unique_ptr<Device> device, std::shared_ptr<SharedStore> shared);
+  Task<Status> DistributeReplicas(Store& first_shard);
+  Task<std::vector<ShardMove>> PlanMoves(Store& first_shard);
+  // Returns why some shard cannot complete a checkpoint, or an empty string.
+  Task<std::string> DescribeCheckpointFault(Store& first_shard);
+  Task<> MoveReplica(Store& first_shard, ShardMove move, size_t& moved_count);
 
   EventLoop& loop_;
   const size_t thread_count_;

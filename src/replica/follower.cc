@@ -22,7 +22,6 @@ Follower::Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
 void Follower::ApplyMarks(const LogMarks& marks) {
   queue_.Commit(marks.commit_seq);
   if (std::exchange(released_seq_, marks.released_seq) != marks.released_seq) {
-    release_time_ = core_.loop.GetTime();
     core_.log.Release(released_seq_);
     core_.metadata.released_seq = std::max(core_.metadata.released_seq, released_seq_);
   }
@@ -91,14 +90,6 @@ bool Follower::IsCurrent() const {
   const LogPosition last_position = queue_.GetLastPosition();
   return last_position.epoch == core_.metadata.promised_epoch &&
          (is_streaming_ || last_position.seq >= core_.known_commit_seq);
-}
-
-bool Follower::ArePeersCurrent() const {
-  // The last entries of a burst are released only with the next one.
-  constexpr uint64_t kMaxUnreleasedCount = 64;
-  constexpr Duration kMaxReleaseInterval = 20ms;
-  return core_.log.GetCommitSeq() <= released_seq_ + kMaxUnreleasedCount ||
-         core_.loop.GetTime() - release_time_ <= kMaxReleaseInterval;
 }
 
 void Follower::SendProgress() {

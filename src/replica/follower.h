@@ -38,8 +38,6 @@ class Follower {
 
   // False while it has yet to reach the entries that the writer sends.
   bool IsCurrent() const;
-  // False if the writer's marks show that another member has stopped acknowledging.
-  bool ArePeersCurrent() const;
   // The last entry that is queued or in the log.
   LogPosition GetReceivedPosition() const { return queue_.GetLastPosition(); }
 
@@ -52,7 +50,6 @@ class Follower {
   Replayer replayer_;
   StarvationMonitor starvation_;
   uint64_t released_seq_ = 0;
-  TimePoint release_time_;  // When `released_seq_` last changed.
   uint64_t confirmation_round_ = 0;
   bool is_streaming_ = false;
   bool has_reported_low_space_ = false;

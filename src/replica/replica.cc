@@ -121,20 +121,6 @@ void Replica::MarkUnverified() {
   promises_.RestartWriter(RejectionReason::kStaleEpoch);
 }
 
-bool Replica::IsMovable() const {
-  return follower_ && follower_->IsCurrent() && follower_->ArePeersCurrent() &&
-         core_.CanServeData() && !core_.is_resetting && !core_.metadata.resync &&
-         repairer_.CountDamagedBlocks() == 0 && core_.metadata.has_audited_holes &&
-         snapshot_keeper_.CountDamagedSnapshots() == 0 &&
-         !core_.log.GetSnapshots().HasUnreadableIndex() && !promises_.IsUnconfirmed() &&
-         layouts_.IsLayoutDurable();
-}
-
-void Replica::PrepareMove() {
-  if (const Claim* claim = promises_.GetClaim())
-    claim->writer.SendError({ErrorCode::kUnavailable, "the replica changes its shard"});
-}
-
 // Messages that were sent before the writer learned of a rejection are dropped.
 void Replica::OnWriterMessage(Message& message) {
   const Claim* claim = promises_.GetClaim();

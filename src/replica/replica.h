@@ -68,14 +68,6 @@ class Replica : private ReplicaLog::Observer {
     if (follower_) follower_->ReportSpaceChange();
   }
 
-  // Whether it and its peers stream from a writer, and it has no background work, so that a move to
-  // another shard, which restarts it, costs only that writer's next attach.
-  bool IsMovable() const;
-  // Tells the writer to attach again. The replica is destroyed next.
-  void PrepareMove();
-  // The replica that moved here was movable, so a writer has confirmed its log.
-  void OnMoved() { promises_.MarkConfirmed(); }
-
   // Journals the request's layout if it is newer.
   Status SetLayout(const SetLayoutRequest& request);
   Status ReserveNextSize(uint64_t generation, uint64_t size_bytes) {

@@ -252,32 +252,6 @@ void ReplicaSet::MarkAllUnverified() {
   for (const auto& [id, replica] : replicas_) replica->MarkUnverified();
 }
 
-std::optional<ReleasedReplica> ReplicaSet::ReleaseReplica(uint64_t replica_id) {
-  Replica* replica = FindReplica(replica_id);
-  if (replica == nullptr || !replica->IsMovable()) return std::nullopt;
-  // The checkpoints of a move would wait for as long as these last.
-  const Store& store = context_.GetStore();
-  if (!store.DescribeSpaceShortage().empty() || !store.DescribeDeviceFault().empty())
-    return std::nullopt;
-  const ReplicaCore& core = replica->GetCore();
-  ReleasedReplica released{core.log.GetReplicaId(), core.metadata, replica->GetStatus()};
-  replica->PrepareMove();
-  replicas_.erase(replica_id);
-  scrubber_.OnReplicaDeleted(replica_id);
-  return released;
-}
-
-void ReplicaSet::ResumeReplica(ReplicaLog& log, const ReleasedReplica& released, bool is_suspect) {
-  ReplicaMetadata metadata;
-  WALBD_CHECK(Decode(log.GetMetadata(), metadata));
-  auto replica = std::make_unique<Replica>(context_, log, std::move(metadata));
-  replica->OnMoved();
-  replica->ReserveForLastSession(kReservationTimeout);
-  if (is_suspect) replica->MarkSuspect();
-  replicas_[released.status.replica_id] = std::move(replica);
-  StartPauseChecks();
-}
-
 void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {
   if (Status valid = request.layout.ValidateForReplica(); !valid)
     return client.SendError(valid.error());

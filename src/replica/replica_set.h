@@ -18,13 +18,6 @@
 
 namespace walbd {
 
-// A replica on its way to another shard.
-struct ReleasedReplica {
-  uint64_t log_id = 0;
-  ReplicaMetadata metadata;
-  ReplicaStatus status;  // The last one.
-};
-
 enum class RollbackEvidence : uint8_t {
   kReported,  // The report may be false, so the other replicas only become unverified.
   kProven,    // Every replica becomes suspect.
@@ -49,12 +42,6 @@ class ReplicaSet {
   // See ReplicaMetadata::has_pending_rollback.
   void ClearPendingRollback();
   Task<> WaitUntilDurable();
-
-  // Stops serving a replica, and leaves its log in the store. Returns nothing unless the replica
-  // exists and is movable.
-  std::optional<ReleasedReplica> ReleaseReplica(uint64_t replica_id);
-  // Serves a replica that this or another shard has released.
-  void ResumeReplica(ReplicaLog& log, const ReleasedReplica& released, bool is_suspect);
 
   bool HasReplica(uint64_t replica_id) const { return replicas_.contains(replica_id); }
   const ReplicaMap& GetReplicaMap() const { return replicas_; }

@@ -5,9 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/authorization.h"
 #include "protocol/volume_affinity.h"
-#include "replica/access_control.h"
 #include "replica/shard_replies.h"
 #include "replica/witness_service.h"
 
@@ -30,23 +28,10 @@ void TellWitness(WitnessService* witness, uint64_t replica_id, const Message& ch
   if (!creation->needs_resync) witness->AddCreation(replica_id, creation->layout);
 }
 
-void AddMovingReplica(const ReleasedReplica& replica, const GetStatusRequest& request,
-                      const PeerIdentity& peer, GetStatusReply& reply) {
-  const uint64_t replica_id = replica.status.replica_id;
-  const auto position =
-      std::ranges::lower_bound(reply.replicas, replica_id, {}, &ReplicaStatus::replica_id);
-  if ((position == reply.replicas.end() || position->replica_id != replica_id) &&
-      (!request.volume_id || request.volume_id == replica.status.volume_id) &&
-      (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) &&
-      MayUseReplica(peer, replica.metadata)) {
-    reply.replicas.insert(position, replica.status);
-  }
-}
-
 }  // namespace
 
 ShardRouter::ShardRouter(EventLoop& loop, size_t thread_count)
-    : loop_(loop), thread_count_(thread_count), balancer_(thread_count) {}
+    : loop_(loop), thread_count_(thread_count) {}
 
 void ShardRouter::AddShard(const ShardDescription& shard) {
   const auto shard_index = static_cast<uint8_t>(shards_.size());
@@ -84,12 +69,6 @@ void ShardRouter::Route(ForwardedRequest request) {
 }
 
 void ShardRouter::RouteToReplica(uint64_t replica_id, ForwardedRequest request) {
-  if (const auto move = moves_.find(replica_id); move != moves_.end()) {
-    move->second->waiters.emplace_back([this, replica_id, request = std::move(request)]() mutable {
-      RouteToReplica(replica_id, std::move(request));
-    });
-    return;
-  }
   const auto* creation = std::get_if<CreateReplicaRequest>(&request.message);
   if (creation != nullptr && !locations_.contains(replica_id))
     AddLocation(replica_id, {SelectShard(creation->layout.volume_id), creation->layout.volume_id});
@@ -146,9 +125,7 @@ uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
   const bool has_room = HasRoomForPreference(counts[preferred_index], std::ranges::min(counts));
   const auto get_rank = [&](uint8_t index) {
     const bool has_sibling = sibling != locations_.end() && sibling->second.shard_index == index;
-    const bool is_busy =
-        balancer_.GetUtilization(index, loop_.GetTime()) >= ShardBalancer::kMinSourceUtilization;
-    return std::tuple(shards_[index].IsFull(), !has_sibling, index >= thread_count_, is_busy,
+    return std::tuple(shards_[index].IsFull(), !has_sibling, index >= thread_count_,
                       index != preferred_index || !has_room, shards_[index].replica_count);
   };
   uint8_t best_index = 0;
@@ -158,25 +135,17 @@ uint8_t ShardRouter::SelectShard(uint64_t volume_id) const {
   return best_index;
 }
 
-void ShardRouter::Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done) {
-  if (const auto move = moves_.find(replica_id); move != moves_.end()) {
-    move->second->waiters.emplace_back([this, replica_id, done = std::move(done)]() mutable {
-      Locate(replica_id, std::move(done));
-    });
-    return;
-  }
+std::optional<uint8_t> ShardRouter::Locate(uint64_t replica_id) const {
   const auto location = locations_.find(replica_id);
-  done(location != locations_.end() ? std::optional(location->second.shard_index) : std::nullopt);
+  return location != locations_.end() ? std::optional(location->second.shard_index) : std::nullopt;
 }
 
 void ShardRouter::MarkAllReplicasSuspect() {
-  for (const auto& [replica_id, move] : moves_) move->is_suspect = true;
   for (const Shard& shard : shards_)
     shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllSuspect(); });
   tasks_.Spawn(ClearRollbackOnceDurable());
 }
 
-// A writer has matched the log of a replica that is moving.
 void ShardRouter::MarkAllReplicasUnverified() {
   for (const Shard& shard : shards_)
     shard.server.Post([](ShardServer& server) { server.GetReplicas().MarkAllUnverified(); });
@@ -189,12 +158,6 @@ void ShardRouter::ResumePendingRollback() {
 }
 
 Task<> ShardRouter::ClearRollbackOnceDurable() {
-  // A replica that is moving is marked when it arrives. No suspect one starts to move.
-  while (!moves_.empty()) {
-    Future<> finished;
-    moves_.begin()->second->waiters.emplace_back(finished.MakeCallback());
-    co_await finished;
-  }
   for (const Shard& shard : shards_) {
     auto durable = shard.server.Call(
         loop_, [](ShardServer& server) { return server.GetReplicas().WaitUntilDurable(); });
@@ -215,11 +178,8 @@ Future<Message> ShardRouter::Execute(size_t shard_index, ForwardedRequest reques
   return reply;
 }
 
-// The requests are posted together, so only a move that is in progress now can hide a replica. Its
-// source reports the release before it answers.
 template <typename Request>
 Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
-  const auto moves = moves_;
   std::vector<Future<Message>> futures;
   futures.reserve(shards_.size());
   for (size_t index = 0; index < shards_.size(); ++index) {
@@ -233,12 +193,8 @@ Task<> ShardRouter::Gather(ForwardedRequest forwarded) {
   }
   const Request& request = std::get<Request>(forwarded.message);
   typename Request::Reply merged = MergeShardReplies(request, std::move(replies));
-  if constexpr (std::same_as<Request, GetStatusRequest>) {
+  if constexpr (std::same_as<Request, GetStatusRequest>)
     merged.statistics.shard_replica_counts = CountReplicasByShard();
-    for (const auto& [replica_id, move] : moves) {
-      if (move->replica) AddMovingReplica(*move->replica, request, forwarded.peer, merged);
-    }
-  }
   forwarded.on_reply(std::move(merged));
 }
 

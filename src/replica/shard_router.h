@@ -3,13 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/task.h"
 #include "io/loop_handle.h"
-#include "replica/shard_balancer.h"
 #include "replica/shard_server.h"
 
 namespace walbd {
@@ -22,13 +20,11 @@ struct ForwardedRequest {
   Callback<Message> on_reply;   // Any thread may call it.
 };
 
-// Knows the shard of each replica of a store, passes requests to it, and moves replicas between
-// shards. It belongs to the loop of shard 0, and is on no write's path.
+// Knows the shard of each replica of a store, and passes requests to it. It belongs to the loop of
+// shard 0, and is on no write's path. A replica keeps its shard for as long as the store serves.
 //
-// - Everything that it posts to one shard runs in order. So a request that it sends to a replica's
-//   shard finds the replica there, if that exists.
-// - Requests for a replica that is moving wait for the end of the move.
-// - A store's status lists each replica once, during a move too.
+// Everything that it posts to one shard runs in order. So a request that it sends to a replica's
+// shard finds the replica there, if that exists.
 class ShardRouter {
  public:
   // Shard `i` runs on thread `i % thread_count`.
@@ -40,13 +36,10 @@ class ShardRouter {
   void ResumePendingRollback();
 
   void Route(ForwardedRequest request);
-  // `done` gets nothing for an unknown replica.
-  void Locate(uint64_t replica_id, Callback<std::optional<uint8_t>> done);
+  // Returns nothing for an unknown replica.
+  std::optional<uint8_t> Locate(uint64_t replica_id) const;
   void MarkAllReplicasSuspect();
   void MarkAllReplicasUnverified();
-  void OnLoadReport(uint8_t shard_index, ShardLoad load);
-  // Skips the moves of replicas that are unknown or busy. It does nothing during earlier moves.
-  void StartMoves(const std::vector<ShardMove>& moves);
 
   const LoopHandle<ShardServer>& GetShard(size_t index) const { return shards_[index].server; }
   std::vector<uint64_t> ListReplicaIds() const;
@@ -69,13 +62,6 @@ class ShardRouter {
     uint32_t pending_change_count = 0;  // Unanswered creations and deletions.
   };
 
-  struct Move {
-    uint64_t replica_id = 0;
-    std::optional<ReleasedReplica> replica;  // Set once the source has stopped serving it.
-    bool is_suspect = false;
-    std::vector<Callback<>> waiters;
-  };
-
   Task<> ClearRollbackOnceDurable();
   void RouteToReplica(uint64_t replica_id, ForwardedRequest request);
   // Only of the shards that take new replicas.
@@ -86,18 +72,12 @@ class ShardRouter {
   Future<Message> Execute(size_t shard_index, ForwardedRequest request);
   template <typename Request>
   Task<> Gather(ForwardedRequest forwarded);
-  Task<> RunMove(uint64_t replica_id, uint8_t source_index, uint8_t target_index);
-  // Returns the shard that has the replica afterwards.
-  Task<uint8_t> MoveReplica(Move& move, uint8_t source_index, uint8_t target_index);
 
   EventLoop& loop_;
   const size_t thread_count_;
   std::vector<Shard> shards_;
   absl::btree_map<uint64_t, Location> locations_;  // By replica id.
   bool has_pending_rollback_ = false;              // As the shards were added.
-  ShardBalancer balancer_;
-  absl::btree_map<uint64_t, std::shared_ptr<Move>> moves_;  // In progress, by replica id.
-  size_t moved_count_ = 0;                                  // Since `moves_` was last empty.
   TaskGroup tasks_;
   LoopHandle<ShardRouter>::Owner handle_{loop_, *this};
 };

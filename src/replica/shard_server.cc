@@ -15,14 +15,7 @@ constexpr Duration kRepeatedWarningInterval = 10s;
 
 ShardServer::ShardServer(EventLoop& loop, Store& store, const ReplicaOptions& options,
                          const StoreRun& run)
-    : loop_(loop),
-      store_(store),
-      replicas_(loop, store, options, run),
-      load_meter_(loop, replicas_.GetReplicaMap(), [this](ShardLoad load) {
-        router_->Post([index = shard_index_, load = std::move(load)](ShardRouter& router) mutable {
-          router.OnLoadReport(index, std::move(load));
-        });
-      }) {}
+    : loop_(loop), store_(store), replicas_(loop, store, options, run) {}
 
 void ShardServer::SetRouter(LoopHandle<ShardRouter> router, uint8_t shard_index) {
   router_ = std::move(router);
@@ -64,7 +57,6 @@ void ShardServer::OnRequest(Message& message, const ReplyAddress& client) {
         } else if constexpr (requires { typename T::Reply; }) {
           Forward(message, client);
         } else {
-          load_meter_.ScheduleReport();
           replicas_.OnRequest(message, client);
         }
       },
@@ -92,9 +84,9 @@ void ShardServer::Forward(Message& message, const ReplyAddress& client) {
   });
 }
 
-// The router's answer is ordered with its moves, so a replica that it assigns to this shard is here
-// unless it does not exist. One that is here by then is redirected too: the messages that followed
-// its request have been dropped.
+// The router's answer is ordered with the creations, so a replica that it assigns to this shard is
+// here unless it does not exist. One that is here by then is redirected too: the messages that
+// followed its request have been dropped.
 void ShardServer::Redirect(uint64_t replica_id, Message& message, const ReplyAddress& client) {
   if (!AdmitForwardedRequest(client)) return;
   auto answer = [replica_id, client, message = std::move(message)](
@@ -109,15 +101,11 @@ void ShardServer::Redirect(uint64_t replica_id, Message& message, const ReplyAdd
       self.replicas_.OnRequest(message, client);
     }
   };
-  auto on_located = [self = GetHandle(),
-                     answer = std::move(answer)](std::optional<uint8_t> shard_index) mutable {
-    self.Post([shard_index, answer = std::move(answer)](ShardServer& server) mutable {
-      answer(server, shard_index);
-    });
-  };
-  router_->Post([replica_id, on_located = std::move(on_located)](ShardRouter& router) mutable {
-    router.Locate(replica_id, std::move(on_located));
-  });
+  router_->Post(
+      [replica_id, self = GetHandle(), answer = std::move(answer)](ShardRouter& router) mutable {
+        self.Post([shard_index = router.Locate(replica_id), answer = std::move(answer)](
+                      ShardServer& server) mutable { answer(server, shard_index); });
+      });
 }
 
 // A refused client connects again at once, so a warning is not repeated within an interval.

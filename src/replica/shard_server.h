@@ -9,7 +9,6 @@
 #include "io/loop_handle.h"
 #include "replica/client_connection.h"
 #include "replica/replica_set.h"
-#include "replica/shard_load.h"
 
 namespace walbd {
 
@@ -44,7 +43,6 @@ class ShardServer {
   ShardDescription Describe() const;
   ReplicaSet& GetReplicas() { return replicas_; }
   const ReplicaSet& GetReplicas() const { return replicas_; }
-  Store& GetStore() { return store_; }
   TaskGroup& GetTasks() { return tasks_; }
   const LoopHandle<ShardServer>& GetHandle() const { return handle_.GetHandle(); }
 
@@ -60,7 +58,6 @@ class ShardServer {
   ReplicaSet replicas_;
   std::optional<LoopHandle<ShardRouter>> router_;
   uint8_t shard_index_ = 0;
-  ShardLoadMeter load_meter_;
   std::string last_warning_;
   TimePoint last_warning_time_;
   std::list<ClientConnection> connections_;

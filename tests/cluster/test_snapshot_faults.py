@@ -57,8 +57,6 @@ def verify_volumes(cluster, injector, operators):
         for name in operator.list_volume_names():
             cluster.run("volume", "verify", name)
     counts = sum((operator.counts for operator in operators), Counter())
-    counts["shard moves"] = sum(cluster.read_log(node).count("from a busy shard")
-                                for node in injector.nodes)
     print(json.dumps({"fault_counts": injector.fault_counts, "operation_counts": counts}))
 
 
@@ -92,7 +90,7 @@ def test_p9_holds_under_overlapping_faults(soak_seconds, new_cluster, directory,
     stop_event = threading.Event()
     operators = [SnapshotOperator(cluster, directory / name, stop_event, INTERRUPT_PROBABILITY)
                  for name in "abc"]
-    # A split leaves every replica in the first shard, whose load then causes moves.
+    # The split moves replicas out of the first shard.
     for node in injector.nodes:
         cluster.stop(node)
         with cluster.edit_config(node) as config:

@@ -40,19 +40,20 @@ def test_encrypted_load_while_a_node_is_killed_and_stopped(cluster, create_volum
 @pytest.mark.sanitize
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="a store needs two threads")
 @pytest.mark.cluster_options(gateways=2, max_shard_count=1, **SHARDED_NODE_SETTINGS)
-def test_replicas_leave_the_first_shard_of_a_split_store_under_load(cluster, create_volume):
+def test_replicas_leave_the_first_shard_of_a_split_store(cluster, create_volume):
     volumes = [create_volume(f"volume{index}", 8 * MIB) for index in range(VOLUME_COUNT)]
+    loads = [volume.start_load((f"gateway{index % 2}",), depth=32)
+             for index, volume in enumerate(volumes)]
+    for load in loads:
+        load.wait_for_writes(MIB)
     cluster.stop("node0")
     with cluster.edit_config("node0") as config:
         del config["node"]["max_shard_count"]
     cluster.start("node0")
     assert f"serves {VOLUME_COUNT} replicas" in cluster.read_log("node0")
     assert "in 4 shards" in cluster.read_log("node0")
+    assert "replicas to other shards" in cluster.read_log("node0")
 
-    loads = [volume.start_load((f"gateway{index % 2}",), depth=32)
-             for index, volume in enumerate(volumes)]
-    cluster.wait_until(lambda: "from a busy shard" in cluster.read_log("node0"),
-                       "node0 has moved replicas")
     for load in loads:
         load.wait_for_writes(MIB)
     cluster.kill("node0")

@@ -92,8 +92,7 @@ int main(int argc, char** argv) {
   app.add_flag("--snapshots", options.modes.has_snapshots, "Take, read and delete snapshots");
   app.add_flag("--clones", options.modes.has_clones, "Clone, flatten and roll back volumes")
       ->excludes("--snapshots");
-  app.add_flag("--shards", options.modes.has_shards,
-               "Give each store several shards, and move replicas between them");
+  app.add_flag("--shards", options.modes.has_shards, "Give each store several shards");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")
       ->check(CLI::Range(1, 4096));
   app.add_option("--cpu-timeout", options.cpu_timeout_s, "Processor seconds that a seed may use")

@@ -1,4 +1,4 @@
-"""Helpers for saturation tests: `walbd bench` as a child process, and throttled disks and nodes."""
+"""Helpers for saturation tests: `walbd bench` as a child process, and throttled disks."""
 import collections
 import json
 import os
@@ -102,15 +102,6 @@ def create_cgroup(cluster, controller):
     cgroup = Path(tempfile.mkdtemp(prefix="walbd-", dir=f"/sys/fs/cgroup/{controller}"))
     cluster.undo.append(lambda: wait_for(lambda: run("rmdir", cgroup).returncode == 0, 30))
     return cgroup
-
-
-def limit_node_cpu(cluster, percent=20):
-    """Gives each node `percent` of one core, so that clients saturate a shard on a busy machine."""
-    for name in filter(cluster.alive, cluster.nodes):
-        cgroup = create_cgroup(cluster, "cpu")
-        (cgroup / "cpu.cfs_period_us").write_text("10000")
-        (cgroup / "cpu.cfs_quota_us").write_text(str(100 * percent))
-        (cgroup / "cgroup.procs").write_text(str(cluster.pid(name)))
 
 
 class ThrottledDisks:

@@ -40,7 +40,9 @@ void NodeHost::OnStart() {
                            .store = options_.store,
                            .replica = options_.replica};
   options.replica.layout_key = layout_key_;
-  while (1 + options.further_loops.size() < options_.thread_count)
+  const size_t thread_count =
+      std::exchange(options_.has_one_thread_in_first_run, false) ? 1 : options_.thread_count;
+  while (1 + options.further_loops.size() < thread_count)
     options.further_loops.push_back(&GetProcess().CreateThread());
   options.get_device_id = [this] { return GetName(); };
   options.get_file_identity = [this] {

@@ -25,6 +25,8 @@ struct NodeHostOptions {
   std::string node_name;  // The host's name if it is empty.
   std::string rack;
   size_t thread_count = 1;
+  // The first process puts all replicas into shard 0, and a later one distributes them.
+  bool has_one_thread_in_first_run = false;
   DiskOptions disk;
   StoreOptions store;
   ReplicaOptions replica;

@@ -108,12 +108,8 @@ Task<Status> SnapshotOperator::Read(Snapshot& snapshot, Member member) {
   for (const std::vector<BlockRange>& batch : SplitRanges({&all_blocks, 1}, kMaxReadBlocks)) {
     const ReadSnapshotRequest request{{.replica_id = member.replica_id, .ranges = batch},
                                       snapshot.id};
-    // A move between shards drops the requests in progress.
-    Result<ReadBlocksReply> reply = MakeError(ErrorCode::kTimeout, "");
-    for (int count = 0; count < 3 && !reply && reply.error().code == ErrorCode::kTimeout; ++count) {
-      reply = co_await cluster_.GetAdminAccess().stores.Call(member.store, request,
-                                                             kSnapshotRequestTimeout);
-    }
+    const Result<ReadBlocksReply> reply = co_await cluster_.GetAdminAccess().stores.Call(
+        member.store, request, kSnapshotRequestTimeout);
     if (!reply) co_return MakeError(reply.error().code, "{}: {}", subject, reply.error().message);
     if (snapshot.may_be_deleted) continue;
     const std::vector<uint8_t> bytes =

@@ -18,7 +18,6 @@
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
-#include "tests/sim/random_run/shard_mover.h"
 #include "tests/sim/random_run/vm_operator.h"
 
 namespace walbd::sim {
@@ -42,7 +41,6 @@ class RandomRun {
     if (modes.has_snapshots) last_copies_.emplace(cluster, *snapshot_operator_);
     if (modes.has_clones) last_copies_.emplace(cluster, clone_operator_->GetSnapshotOperator());
     if (modes.has_read_errors) injector_.EnableReadErrors();
-    if (modes.has_shards) shard_move_task_.Spawn(MoveReplicasBetweenShards(cluster));
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
@@ -414,7 +412,6 @@ class RandomRun {
   std::optional<LastCopyChecker> last_copies_;
   uint64_t checked_damage_count_ = 0;
   TaskGroup admin_tasks_;
-  TaskGroup shard_move_task_;
 };
 
 }  // namespace
@@ -432,6 +429,7 @@ RunResult RunSeed(uint64_t seed, RunModes modes) {
   if (modes.has_shards) {
     const auto shard_count = static_cast<uint32_t>(option_random.GenerateBetween(2, 4));
     options.node.SetShards(shard_count, option_random.GenerateBetween(2, shard_count));
+    options.node.has_one_thread_in_first_run = seed % 2 == 0;
   }
   Cluster cluster(seed, options);
   const Simulation& simulation = cluster.GetSimulation();

@@ -28,7 +28,7 @@ struct RunResult {
 struct RunModes {
   bool has_crc_collisions = false;  // See SetCrcCollisions.
   bool has_read_errors = false;     // Any disk fails reads for a while, and keeps its content.
-  bool has_shards = false;          // Each store has several shards, between which replicas move.
+  bool has_shards = false;          // Each store has several shards.
   bool has_snapshots = false;  // An operator takes, reads and deletes them. Volumes are larger.
   bool has_clones = false;     // An operator clones, flattens and rolls back. No quorum is lost.
 };

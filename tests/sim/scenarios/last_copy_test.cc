@@ -4,7 +4,6 @@
 
 #include "tests/sim/cluster/last_copy_checker.h"
 #include "tests/sim/random_run/random_options.h"
-#include "tests/sim/random_run/shard_mover.h"
 #include "tests/sim/scenarios/snapshot_scenario.h"
 
 namespace walbd::sim {
@@ -34,8 +33,6 @@ class LastCopyRun {
         &LastCopyRun::DeleteSnapshot, &LastCopyRun::StopOrStartNode, &LastCopyRun::StopOrStartNode,
         &LastCopyRun::WaitForRepairs, &LastCopyRun::DamageCopies,    &LastCopyRun::DamageCopies,
         &LastCopyRun::FailReads,      &LastCopyRun::RestartNodes};
-    TaskGroup shard_moves;
-    shard_moves.Spawn(MoveReplicasBetweenShards(scenario_));
     for (uint64_t block = 0; block < kTrackedBlockCount; ++block) WriteBlock(block);
     CreateSnapshot();
     for (int step = 0; step < 24 && !scenario_.HasViolation(); ++step) {

@@ -159,7 +159,7 @@ TEST(RandomRunTest, SeedsWithShardsPassAndMoveReplicas) {
     for (const EventCount& event : result.events) event_names.insert(event.name);
   }
   EXPECT_THAT(event_names,
-              ::testing::IsSupersetOf({"replica.request_redirected", "replica.shard_moved"}));
+              ::testing::IsSupersetOf({"replica.request_redirected", "store.replica_moved"}));
 }
 
 TEST(RandomRunTest, SeedsWithSnapshotsPassAndImportThem) {

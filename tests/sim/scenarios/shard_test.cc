@@ -1,4 +1,4 @@
-// Stores with several shards: routing, moves between shards, and failures of one shard.
+// Stores with several shards: routing, the distribution of replicas, and failures of one shard.
 
 #include <gmock/gmock.h>
 
@@ -31,22 +31,8 @@ Member GetMember(Scenario& scenario, size_t node_index, size_t volume_index) {
 }
 
 uint8_t LocateReplica(Scenario& scenario, size_t node_index, size_t volume_index) {
-  std::optional<std::optional<uint8_t>> located;
-  scenario.GetNode(node_index)
-      .GetShardRouter()
-      ->Locate(GetMember(scenario, node_index, volume_index).replica_id,
-               [&](std::optional<uint8_t> shard_index) { located.emplace(shard_index); });
-  scenario.WaitUntil("the replica is located", [&] { return located.has_value(); });
-  return located.value().value();
-}
-
-// Returns the target's index.
-uint8_t StartMoveToNextShard(Scenario& scenario, size_t node_index, size_t volume_index) {
-  const uint8_t target = (LocateReplica(scenario, node_index, volume_index) + 1) % kShardCount;
-  scenario.GetNode(node_index)
-      .GetShardRouter()
-      ->StartMoves({{GetMember(scenario, node_index, volume_index).replica_id, target}});
-  return target;
+  const uint64_t replica_id = GetMember(scenario, node_index, volume_index).replica_id;
+  return scenario.GetNode(node_index).GetShardRouter()->Locate(replica_id).value();
 }
 
 std::set<uint8_t> ListUsedShards(Scenario& scenario) {
@@ -93,97 +79,135 @@ TEST_P(ShardTest, NewReplicasAreOnTheirVolumesPreferredShardAndEvenlySpread) {
   }
 }
 
-TEST_P(ShardTest, StatusListsEachReplicaOnceDuringMoves) {
-  Scenario scenario(GetParam(), MakeShardedOptions(3));
-  Client& client = scenario.Attach(kFirstGateway);
-  const StoreAddress store = GetMember(scenario, kA, 0).store;
-  for (uint64_t move_count = 1; move_count <= 5; ++move_count) {
-    scenario.RunWorkload(client, 20);
-    scenario.RunFor(200ms);
-    const uint8_t target = StartMoveToNextShard(scenario, kA, 0);
-    for (int count = 0; scenario.GetEventCount("replica.shard_moved") < move_count; ++count) {
-      ASSERT_LT(count, 1000);
-      ASSERT_EQ(scenario.CallStore(store, GetStatusRequest()).value().replicas.size(), 3);
+// Six written volumes, whose replicas are all in shard 0.
+class DistributionTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kVolumeCount = 6;
+
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options = MakeShardedOptions(kVolumeCount);
+    options.node.has_one_thread_in_first_run = true;
+    return options;
+  }
+
+  DistributionTest() {
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      clients.push_back(&scenario.Attach(kFirstGateway, AttachMode::kClient, {}, index));
+      write_ids.push_back(scenario.WriteBlock(*clients.back(), index));
     }
-    EXPECT_EQ(LocateReplica(scenario, kA, 0), target);
   }
-}
 
-TEST_P(ShardTest, RequestForAMovingReplicaWaitsForTheMove) {
-  Scenario scenario(GetParam(), MakeShardedOptions(1));
-  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
-  scenario.RunFor(200ms);
-  scenario.GetNode(kA).GetDisk().GetOptions().get_extra_delay = [](auto...) { return 20ms; };
-  StartMoveToNextShard(scenario, kA, 0);
-  const Member member = GetMember(scenario, kA, 0);
-  EXPECT_TRUE(scenario.CallStore(member.store, GetLayoutRequest{member.replica_id}));
-  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 1);
-}
+  // Starts A after a clean stop, and does not wait for it.
+  void BeginRestart() {
+    node.BeginStop();
+    scenario.WaitUntil("A has stopped", [&] { return !node.IsRunning(); });
+    node.Start();
+  }
 
-TEST_P(ShardTest, MoveOfAllThreeReplicasKeepsTheSessionAndItsClaim) {
-  Scenario scenario(GetParam(), MakeShardedOptions(1));
-  Client& client = scenario.Attach(kFirstGateway);
-  scenario.RunWorkload(client, 50);
-  scenario.RunFor(200ms);
-  client.session.ResetMaxLatency();
-  client.workload.AddRequests(200);
-  for (const size_t node_index : {kA, kB, kC}) StartMoveToNextShard(scenario, node_index, 0);
-  Client& competitor = scenario.BeginAttach(kSecondGateway);
-  scenario.WaitUntilIdle(client);
-  scenario.RunFor(5s);
-  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 3);
-  EXPECT_TRUE(client.session.IsAttached());
-  EXPECT_FALSE(competitor.session.IsAttached());
-  EXPECT_LT(client.session.GetMaxLatency(), 2 * kMaxStall);
-}
+  void WaitUntilServing() {
+    scenario.WaitUntil("A serves", [&] { return node.IsServing(); });
+  }
 
-TEST_P(ShardTest, F4ClientsDoNotWaitForASlowMove) {
-  ClusterOptions options = MakeShardedOptions(1);
-  options.node.disk.long_delay_probability = 0;
-  MeasuredLoad load({.queue_depth = 8, .read_probability = 0.3, .requests_per_second = 2000});
-  Scenario scenario(GetParam(), options);
-  load.Start(scenario);
-  const Duration control_latency = load.Measure(500ms).p99_latency;
-  scenario.GetNode(kA).GetDisk().GetOptions().get_extra_delay = [](DiskOperation operation,
-                                                                   auto...) {
-    return operation == DiskOperation::kSync ? 100ms : 0ms;
-  };
-  StartMoveToNextShard(scenario, kA, 0);
-  const LoadReport report = load.Measure(200ms);
-  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 0);
-  EXPECT_LT(report.p99_latency, 2 * control_latency);
-  EXPECT_LT(std::max(report.max_latency, load.Measure(1500ms).max_latency), 10ms);
-  EXPECT_EQ(scenario.GetEventCount("replica.shard_moved"), 1);
-  load.Stop();
-}
+  // Calls `action` at the start of A's disk write number `write_index`, counted from 0.
+  void RunAtWrite(int write_index, const std::function<void()>& action) {
+    node.GetDisk().GetOptions().get_extra_delay = [=](DiskOperation operation, auto...) mutable {
+      if (operation == DiskOperation::kWrite && write_index-- == 0) action();
+      return Duration::zero();
+    };
+  }
 
-TEST_P(ShardTest, ReplicaThatItsQuorumNeedsDoesNotMove) {
-  Scenario scenario(GetParam(), MakeShardedOptions(1));
-  Client& client = scenario.Attach(kFirstGateway);
-  scenario.GetNode(kB).Kill();
-  scenario.RunWorkload(client, 200);
-  scenario.RunFor(200ms);
-  const uint8_t target = StartMoveToNextShard(scenario, kA, 0);
-  EXPECT_NE(LocateReplica(scenario, kA, 0), target);
-}
-
-TEST_P(ShardTest, PowerCutAtAnyTimeOfAMoveKeepsOneReplica) {
-  for (Duration delay = 50us; delay < 10ms; delay += delay / 2) {
-    Scenario scenario(GetParam(), MakeShardedOptions(1));
-    Client& client = scenario.Attach(kFirstGateway);
-    const uint64_t write_id = scenario.WriteBlock(client, 0);
-    scenario.RunFor(200ms);
-    StartMoveToNextShard(scenario, kA, 0);
-    scenario.RunFor(delay);
-    scenario.GetNode(kA).Kill();
-    scenario.StartNodes({kA});
-    scenario.RunFor(7s);  // Until the connections from before the power cut have failed.
+  void ExpectIntactReplicas() {
+    scenario.RunFor(7s);  // Until the connections from before a power cut have failed.
     const StoreAddress store = GetMember(scenario, kA, 0).store;
-    const GetStatusReply reply = scenario.CallStore(store, GetStatusRequest()).value();
-    ASSERT_EQ(reply.replicas.size(), 1);
-    EXPECT_NE(reply.replicas[0].state, ReplicaState::kSuspect);
-    EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+    EXPECT_EQ(scenario.CallStore(store, GetStatusRequest()).value().replicas.size(), kVolumeCount);
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const ReadBlocksRequest request{.replica_id = GetMember(scenario, kA, index).replica_id,
+                                      .ranges = {{index, 1}}};
+      const BlockData data = scenario.CallStore(store, request).value().data;
+      const ReadBlocksRequest peer_request{.replica_id = GetMember(scenario, kB, index).replica_id,
+                                           .ranges = request.ranges};
+      const StoreAddress peer = GetMember(scenario, kB, index).store;
+      EXPECT_EQ(data.checksums, scenario.CallStore(peer, peer_request).value().data.checksums);
+      EXPECT_EQ(scenario.ReadBlock(*clients[index], index), write_ids[index]);
+    }
   }
+
+  Scenario scenario{GetParam(), MakeOptions()};
+  NodeHost& node = scenario.GetNode(kA);
+  std::vector<Client*> clients;
+  std::vector<uint64_t> write_ids;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DistributionTest, ScenarioTest::GetSeeds());
+
+TEST_P(DistributionTest, CleanRestartUsesEveryShardAndTheNextMovesNothing) {
+  ASSERT_THAT(ListUsedShards(scenario), testing::ElementsAre(0));
+  BeginRestart();
+  WaitUntilServing();
+  EXPECT_THAT(ListUsedShards(scenario), testing::ElementsAre(0, 1, 2));
+  ExpectIntactReplicas();
+  const uint64_t move_count = scenario.GetEventCount("store.replica_moved");
+  BeginRestart();
+  WaitUntilServing();
+  EXPECT_EQ(scenario.GetEventCount("store.replica_moved"), move_count);
+}
+
+TEST_P(DistributionTest, StartAfterACrashMovesNothing) {
+  node.Kill();
+  scenario.StartNodes({kA});
+  EXPECT_THAT(ListUsedShards(scenario), testing::ElementsAre(0));
+}
+
+TEST_P(DistributionTest, StoreServesIfItsFileSystemFillsDuringIt) {
+  BeginRestart();
+  scenario.WaitUntil("a compaction has ended",
+                     [&, count = scenario.GetEventCount("store.compaction")] {
+                       return scenario.GetEventCount("store.compaction") > count;
+                     });
+  RunAtWrite(static_cast<int>(GetParam()) * 8, [&] { node.GetDisk().SetFileSystemFull(true); });
+  WaitUntilServing();
+  EXPECT_EQ(scenario.GetEventCount("node.distribution_abandoned"), 1);
+  node.ClearDiskFaults();
+  ExpectIntactReplicas();
+  BeginRestart();
+  WaitUntilServing();
+  EXPECT_GT(ListUsedShards(scenario).size(), 1);
+}
+
+TEST_P(DistributionTest, PowerCutDuringItKeepsEachReplicaOnce) {
+  BeginRestart();
+  bool is_due = false;
+  RunAtWrite(20 + static_cast<int>(GetParam()) * 20, [&] { is_due = true; });
+  scenario.WaitUntil("the write has started", [&] { return is_due || node.IsServing(); });
+  node.Kill();
+  node.ClearDiskFaults();
+  scenario.StartNodes({kA});
+  ExpectIntactReplicas();
+}
+
+TEST_P(ShardTest, SaturatedShardKeepsTheReplicasThatQuorumsNeed) {
+  ClusterOptions options = MakeShardedOptions(4);
+  options.node.store.max_shard_count = 1;
+  options.node.disk.long_delay_probability = 0;
+  MeasuredLoad writes({.volume_count = 1, .queue_depth = 4});
+  MeasuredLoad reads({.first_volume_index = 1,
+                      .volume_count = 3,
+                      .queue_depth = 4,
+                      .read_probability = 1,
+                      .requests_per_second = 300});
+  Scenario scenario(GetParam(), options);
+  NodeHost& node = scenario.GetNode(kA);
+  node.Kill();  // The split then leaves every replica in shard 0.
+  node.SetMaxShardCount(kShardCount);
+  scenario.StartNodes({kA});
+  writes.Start(scenario);
+  reads.Start(scenario);
+  scenario.RunFor(200ms);
+  scenario.GetNode(kB).Kill(KillMode::kCrash);
+  node.GetProcess().SetMaxIterationTime(2ms);
+  EXPECT_GT(reads.Measure(5s).requests_per_second, 0);
+  EXPECT_EQ(scenario.GetEventCount("store.replica_moved"), 0);
+  writes.Stop();
+  reads.Stop();
 }
 
 TEST_P(ShardTest, StoresGetShardsAfterTheFormatSwitchWithoutStallingAClient) {
@@ -200,6 +224,15 @@ TEST_P(ShardTest, StoresGetShardsAfterTheFormatSwitchWithoutStallingAClient) {
   });
   EXPECT_EQ(scenario.GetEventCount("node.store_reopened_for_split"), 3);
   EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
+}
+
+TEST_P(ShardTest, SplitStoreUsesEveryShardWhenItServesAgain) {
+  ClusterOptions options = MakeShardedOptions(6);
+  options.initial_format_version = kMinRunningFormatVersion;
+  Scenario scenario(GetParam(), options);
+  scenario.WaitUntil("A has shards",
+                     [&] { return scenario.GetNode(kA).GetShardRouter() != nullptr; });
+  EXPECT_GT(ListUsedShards(scenario).size(), 1);
 }
 
 TEST_P(ShardTest, StoreThatReopensSlowlyForItsSplitKeepsItsClaim) {

@@ -170,41 +170,36 @@ TEST_F(ChecksumTableTest, S9CompactionRepairsADamagedDeltaSectorFromMemory) {
 
 // The parameter is the number of writes that the home page drops while it is unreadable.
 class UnreadableHomePageTest : public ChecksumTableTest,
-                               public testing::WithParamInterface<uint16_t> {};
+                               public testing::WithParamInterface<uint16_t> {
+ protected:
+  void ExpectNoHolesAfterDroppedWrites(bool moves_extent) {
+    simulation_.RunTask(Compact());
+    const uint64_t offset = superblock_.GetChecksumPageOffset(0);
+    const std::vector<uint8_t> old_page = disk_.ReadBytes(offset, kBlockSize);
+    disk_.FailNextReads(offset, UINT32_MAX);
+    for (uint16_t index = 0; index < GetParam(); ++index) {
+      Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
+      if (moves_extent && index + 1 == GetParam()) table_->StartExport(0);
+      simulation_.RunTask(Compact());
+      disk_.WriteBytes(offset, old_page);
+    }
+    if (moves_extent) {
+      table_->StartImport(table_->FinishExport(0));
+      simulation_.RunTask(Compact());
+    }
+    disk_.CancelFailures();
+    Restart();
+    expected_[0].fill(superblock_.GetUnknownChecksum());
+    simulation_.RunTask(LoadAndVerify(0));
+  }
+};
 
 TEST_P(UnreadableHomePageTest, DroppedWritesMakeNoHoles) {
-  simulation_.RunTask(Compact());
-  const uint64_t offset = superblock_.GetChecksumPageOffset(0);
-  const std::vector<uint8_t> old_page = disk_.ReadBytes(offset, kBlockSize);
-  disk_.FailNextReads(offset, UINT32_MAX);
-  for (uint16_t index = 0; index < GetParam(); ++index) {
-    Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
-    simulation_.RunTask(Compact());
-    disk_.WriteBytes(offset, old_page);
-  }
-  disk_.CancelFailures();
-  Restart();
-  expected_[0].fill(superblock_.GetUnknownChecksum());
-  simulation_.RunTask(LoadAndVerify(0));
+  ExpectNoHolesAfterDroppedWrites(/*moves_extent=*/false);
 }
 
 TEST_P(UnreadableHomePageTest, DroppedWritesMakeNoHolesAfterAMove) {
-  simulation_.RunTask(Compact());
-  const uint64_t offset = superblock_.GetChecksumPageOffset(0);
-  const std::vector<uint8_t> old_page = disk_.ReadBytes(offset, kBlockSize);
-  disk_.FailNextReads(offset, UINT32_MAX);
-  for (uint16_t index = 0; index < GetParam(); ++index) {
-    Apply({0, static_cast<uint16_t>(100 * index), 100, 70});
-    if (index + 1 == GetParam()) table_->StartExport(0);
-    simulation_.RunTask(Compact());
-    disk_.WriteBytes(offset, old_page);
-  }
-  table_->StartImport(table_->FinishExport(0));
-  simulation_.RunTask(Compact());
-  disk_.CancelFailures();
-  Restart();
-  expected_[0].fill(superblock_.GetUnknownChecksum());
-  simulation_.RunTask(LoadAndVerify(0));
+  ExpectNoHolesAfterDroppedWrites(/*moves_extent=*/true);
 }
 
 TEST_P(UnreadableHomePageTest, WriteThatRepairsThePageLosesNothing) {
