@@ -16,6 +16,9 @@ constexpr double kMaxSlowdown = 16;
 // fractions of the journal.
 constexpr double kMinRateMemory = 1.0 / 32;
 constexpr double kMaxRateMemory = 1.0 / 8;
+// A delay of the flusher that has no recent precedent lowers the flush rate by at most this
+// fraction.
+constexpr double kMaxRateChangePerStall = 1.0 / 8;
 // Admissions may run this far ahead of the rate, so that they share journal writes and headers.
 constexpr int64_t kBurstBlocks = 64;
 constexpr Duration kMinBurstTime = 1ms;
@@ -53,8 +56,9 @@ Throttle::Throttle(EventLoop& loop, const Journal& journal, uint64_t journal_siz
       grant_timer_(loop, [this] { GrantTurns(); }) {}
 
 // The rest of the journal takes the admitted entry and control records.
-bool Throttle::HasSpace() const {
-  return journal_.GetHead() - journal_.GetTail() < journal_size_ / 8 * 7;
+uint64_t Throttle::GetAdmissibleSize() const {
+  const uint64_t limit = journal_size_ / 8 * 7;
+  return limit - std::min(limit, journal_.GetHead() - journal_.GetTail());
 }
 
 bool Throttle::FitsInReserve(uint32_t cost) const {
@@ -77,14 +81,21 @@ double Throttle::GetFill() const {
 }
 
 Duration Throttle::GetBlockTime() const {
-  const double slowdown = ComputeSlowdown(GetFill());
-  return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(slowdown * flush_seconds_ / flushed_blocks_));
+  const double fill = GetFill();
+  if (fill <= kStartFill) return Duration::zero();
+  const double flush_block_seconds = flush_seconds_ / flushed_blocks_;
+  // The admissible space has to last for as long again as no space has been freed.
+  const double stall_block_seconds = ToSeconds(loop_.GetTime() - stall_start_time_) * kBlockSize /
+                                     static_cast<double>(GetAdmissibleSize() + 1);
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      std::clamp(stall_block_seconds, ComputeSlowdown(fill) * flush_block_seconds,
+                 kMaxSlowdown * flush_block_seconds)));
 }
 
 bool Throttle::TryAdmit(ThrottleAccount& account, uint32_t cost) {
   if (account.is_waiting_) return false;
   const TimePoint now = loop_.GetTime();
+  if (GetFill() <= kStartFill) stall_start_time_ = now;
   const Duration block_time = GetBlockTime();
   const Duration burst_time = ComputeBurstTime(block_time);
   account.virtual_time_ = std::max(account.virtual_time_, virtual_time_ - kMaxCreditBlocks);
@@ -154,15 +165,25 @@ uint8_t Throttle::SampleFlusherLoadPercent() {
 void Throttle::RecordFlush(uint64_t position, double block_count, Duration duration) {
   flush_position_ = position;
   if (block_count == 0) return;
-  const auto admitted_size = static_cast<double>(std::exchange(admitted_blocks_, 0) * kBlockSize);
+  const double journal_blocks = static_cast<double>(journal_size_) / kBlockSize;
+  // Only a delay that recurs predicts the next rounds. Counting a single stall in full would slow
+  // the writes just when the flusher has recovered.
+  const double max_seconds =
+      std::max(2 * longest_report_seconds_,
+               flush_seconds_ * (2 * block_count / flushed_blocks_ + kMaxRateChangePerStall));
+  longest_report_seconds_ =
+      std::max(ToSeconds(duration), longest_report_seconds_ *
+                                        std::exp(-block_count / (kMaxRateMemory * journal_blocks)));
   const double memory = std::clamp((kStopFill - GetFill()) / 2, kMinRateMemory, kMaxRateMemory);
-  const double decay = std::exp(-admitted_size / (memory * static_cast<double>(journal_size_)));
+  const double decay = std::exp(-static_cast<double>(std::exchange(admitted_blocks_, 0)) /
+                                (memory * journal_blocks));
   flushed_blocks_ = decay * flushed_blocks_ + block_count;
-  flush_seconds_ = decay * flush_seconds_ + std::chrono::duration<double>(duration).count();
+  flush_seconds_ = decay * flush_seconds_ + std::min(ToSeconds(duration), max_seconds);
   if (GetFill() > kStartFill) saturated_block_seconds_ = flush_seconds_ / flushed_blocks_;
 }
 
 void Throttle::OnSpaceFreed() {
+  stall_start_time_ = loop_.GetTime();
   // A debt that was run up at a far lower rate must not outlast the shortage.
   const Duration block_time = GetBlockTime();
   next_admission_time_ =

@@ -17,6 +17,9 @@ namespace walbd {
 // and equals the measured flush rate at 60%. Beyond 60% it falls slowly at first, so that a journal
 // that has absorbed a burst drains without a dip in the rate. Delayed replicas are served by
 // start-time fair queueing, and one that has used less than its share is not delayed at all.
+//
+// While the flusher stalls, the rate falls with the duration of the stall, so that the free space
+// lasts longer. It returns to the flush rate as soon as space is freed.
 class Throttle {
  public:
   Throttle(EventLoop& loop, const Journal& journal, uint64_t journal_size);
@@ -44,7 +47,8 @@ class Throttle {
   Duration GetTotalDelay() const { return total_delay_; }
 
  private:
-  bool HasSpace() const;
+  uint64_t GetAdmissibleSize() const;
+  bool HasSpace() const { return GetAdmissibleSize() > 0; }
   // Returns the time that one block takes at the admitted rate.
   Duration GetBlockTime() const;
   void GrantTurns();
@@ -52,12 +56,15 @@ class Throttle {
   EventLoop& loop_;
   const Journal& journal_;
   const uint64_t journal_size_;
-  // Their ratio is the recent flush rate. Both decay with the admitted blocks, not with time, so a
-  // stale rate is forgotten before it can fill the journal. The initial values assume a slow
-  // device.
+  // Their ratio is the recent flush rate. Both decay with the admitted or the flushed blocks, not
+  // with time, so a stale rate is forgotten before it can fill or drain the journal. The initial
+  // values assume a slow device.
   double flushed_blocks_ = 1;
   double flush_seconds_ = 1e-4;
-  uint64_t admitted_blocks_ = 0;  // Since the last decay.
+  uint64_t admitted_blocks_ = 0;       // Since the last decay.
+  double longest_report_seconds_ = 0;  // Of the recent calls of RecordFlush.
+  // Since then, the fill has been in the throttled range and no space has been freed.
+  TimePoint stall_start_time_;
   uint64_t flush_position_ = 0;
   double saturated_block_seconds_ = 0;  // The flush time of a block when last throttling.
   TimePoint load_sample_end_time_;

@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
+#include <ostream>
 
 #include "tests/unit/store/store_harness.h"
 
@@ -38,6 +40,13 @@ class ThrottleTest : public testing::Test {
     return block_count;
   }
 
+  // Returns the blocks that complete in the next 100 ms.
+  uint64_t RunWindow() {
+    const uint64_t block_count = CountCompletedBlocks();
+    harness.simulation.RunFor(100ms);
+    return CountCompletedBlocks() - block_count;
+  }
+
   // Sequential writes merge, so the flusher passes them many times faster than random writes.
   WriteLoad& AddSequentialLoad() {
     WriteLoad& load = AddLoad({.queue_depth = 8, .entry_blocks = kMaxEntryBlocks});
@@ -50,9 +59,7 @@ class ThrottleTest : public testing::Test {
     std::vector<uint64_t> window_blocks;
     uint64_t peak_size = 0;
     for (int window = 0; window < 60; ++window) {
-      const uint64_t block_count = CountCompletedBlocks();
-      harness.simulation.RunFor(100ms);
-      window_blocks.push_back(CountCompletedBlocks() - block_count);
+      window_blocks.push_back(RunWindow());
       peak_size = std::max(peak_size, harness.store->GetStatistics().journal_unflushed_bytes);
     }
     const uint64_t median = GetQuantile(window_blocks, 0.5);
@@ -102,6 +109,67 @@ TEST_F(ThrottleTest, F1SwitchToRandomWritesWhileThrottledSlowsDownSmoothly) {
   for (int index = 0; index < 4; ++index) AddLoad({.queue_depth = 32});
   ExpectSmoothRate();
 }
+
+enum class StallScope : uint8_t { kDevice, kBlockWrites, kSyncs };
+
+void PrintTo(StallScope scope, std::ostream* stream) {
+  *stream << std::array{"Device", "BlockWrites", "Syncs"}.at(static_cast<size_t>(scope));
+}
+
+// A throttled store, in which the operations of the parameter's scope stall once.
+class ThrottleStallTest : public ThrottleTest, public testing::WithParamInterface<StallScope> {
+ protected:
+  ThrottleStallTest() {
+    for (int index = 0; index < 8; ++index) AddLoad({.queue_depth = 32});
+    harness.simulation.RunFor(3s);
+    steady_block_count = std::ranges::max(RunWindows(5));
+  }
+
+  std::vector<uint64_t> RunWindows(int window_count) {
+    std::vector<uint64_t> window_blocks(window_count);
+    std::ranges::generate(window_blocks, [this] { return RunWindow(); });
+    return window_blocks;
+  }
+
+  std::vector<uint64_t> RunStall(int window_count) {
+    const TimePoint end_time = harness.process->GetTime() + window_count * 100ms;
+    harness.disk.GetOptions().get_extra_delay = [this, end_time, region = harness.GetBlockRegion()](
+                                                    sim::DiskOperation operation, uint64_t offset,
+                                                    uint64_t) {
+      const bool is_block_write =
+          operation == sim::DiskOperation::kWrite && offset - region.offset < region.size;
+      const bool is_stalled =
+          GetParam() == StallScope::kDevice ||
+          (GetParam() == StallScope::kSyncs ? operation == sim::DiskOperation::kSync
+                                            : is_block_write);
+      const Duration stall = is_stalled ? end_time - harness.process->GetTime() : 0ms;
+      return std::max<Duration>(stall, is_block_write ? 2ms : 0ms);
+    };
+    return RunWindows(window_count);
+  }
+
+  uint64_t steady_block_count = 0;
+};
+
+TEST_P(ThrottleStallTest, F1RateRecoversWhenTheStallEnds) {
+  RunStall(15);
+  EXPECT_GE(RunWindow() * 4, steady_block_count);
+  EXPECT_GE(std::ranges::min(RunWindows(20)) * 3, steady_block_count * 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scopes, ThrottleStallTest,
+                         testing::Values(StallScope::kDevice, StallScope::kBlockWrites,
+                                         StallScope::kSyncs));
+
+class FlusherStallTest : public ThrottleStallTest {};
+
+// At the steady rate, the free space would last for 0.3 s.
+TEST_P(FlusherStallTest, F1WritesSlowDownWithoutAHalt) {
+  EXPECT_GE(std::ranges::min(RunStall(8)) * 25, steady_block_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scopes, FlusherStallTest,
+                         testing::Values(StallScope::kBlockWrites, StallScope::kSyncs));
 
 TEST_F(ThrottleTest, F1BackloggedReplicasGetEqualShares) {
   const WriteLoad& small_writes = AddLoad({.queue_depth = 64});
