@@ -8,8 +8,6 @@
 
 #include "io/clock.h"
 #include "io/thread.h"
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -49,7 +47,6 @@ void LoopGroup::RunRound(std::span<Duration> busy_times) {
   }
   if (wait_duration_) spin_policy_.RecordWait(*std::exchange(wait_duration_, {}), event_interval);
   spin_policy_.RecordWork(ReadClock() - now);
-  probe::Record(probe::kIteration, ReadClock() - now, ReadClock() - now);
 }
 
 TimePoint LoopGroup::GetWorkDeadline() const {
@@ -64,13 +61,12 @@ bool LoopGroup::WaitForWork() {
   if (first_loop_.CollectEvents(Duration::zero())) return true;
   const TimePoint start_time = ReadClock();
   if (GetWorkDeadline() <= start_time) return false;
-  const int64_t spin = probe::IsNode() ? probe::Get(probe::kSpin) : probe::IsGateway() ? probe::Get(probe::kGatewaySpin) : 0;
-  const TimePoint spin_deadline = start_time + (spin == 0 ? spin_policy_.GetSpinLimit(start_time) : (spin - 1) * 1us);
+  const TimePoint spin_deadline = start_time + spin_policy_.GetSpinLimit(start_time);
   const int64_t preemption_count = spin_deadline > start_time ? CountPreemptions() : 0;
   bool has_events = false;
   bool has_work = false;
   for (TimePoint now = start_time; !has_work && now < spin_deadline;) {
-    if (!probe::IsNode() || !probe::Get(probe::kNoYield)) ::sched_yield();  // The thread that will produce the event may be waiting for this core.
+    ::sched_yield();  // The thread that will produce the event may be waiting for this core.
     const TimePoint previous_time = std::exchange(now, ReadClock());
     // A vCPU that has lost its core to the host would wait for the host again after each sleep.
     if (now - previous_time > kMaxPollDuration && CountPreemptions() != preemption_count) {

@@ -8,8 +8,6 @@
 #include "io/loop_assignment.h"
 #include "io/loop_group.h"
 #include "io/thread.h"
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -186,12 +184,6 @@ void LoopScheduler::RecordSample(Thread& thread, std::span<const size_t> loop_in
     scheduled.utilization = std::lerp(sample.utilizations[index], scheduled.utilization, decay);
     scheduled.sample_time = now;
   }
-  if (const size_t count = probe::IsNode() ? std::min<size_t>(probe::Get(probe::kThreads), threads_.size()) : 0) {
-    if (std::exchange(used_thread_count_, count) == count) return;
-    for (size_t index = 0; index < loops_.size(); ++index) loops_[index].assigned_thread = index % count;
-    for (size_t index = 0; index < threads_.size(); ++index) InterruptThread(index);
-    return;
-  }
   if (may_reassign) ReassignLoops(available_core_count, is_overloaded && loop_indexes.size() > 1);
 }
 
@@ -200,8 +192,8 @@ size_t LoopScheduler::EstimateAvailableCores(TimePoint now) {
   average_idle_core_count_ =
       std::lerp(idle_core_count, average_idle_core_count_,
                 ComputeLoadDecay(now - std::exchange(idle_core_sample_time_, now)));
-  static const unsigned kBaseCount = std::thread::hardware_concurrency() / kCoresPerReservedCore;
-  const unsigned kReservedCount = kBaseCount + probe::Get(probe::kC);
+  static const unsigned kReservedCount =
+      std::thread::hardware_concurrency() / kCoresPerReservedCore;
   // The cores must also be idle at this moment, because other processes may have just grown.
   const double added_count = std::min(idle_core_count, average_idle_core_count_) - kReservedCount;
   if (added_count >= 1) return used_thread_count_ + static_cast<size_t>(added_count);

@@ -6,8 +6,6 @@
 #include <utility>
 
 #include "io/huge_pages.h"
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -60,7 +58,7 @@ void RingDevice::Submit(Request& request) {
     case Type::kWrite:
     case Type::kDurableWrite:
       io_uring_prep_writev2(&submission, GetDescriptor(), vectors, vector_count, offset,
-                            operation.type == Type::kDurableWrite && probe::Get(probe::kMode) == 0 ? RWF_DSYNC : 0);
+                            operation.type == Type::kDurableWrite ? RWF_DSYNC : 0);
       if (operation.type == Type::kWrite && ring_.IsOffloading()) submission.flags |= IOSQE_ASYNC;
       break;
     case Type::kSync:
@@ -82,11 +80,6 @@ void RingDevice::OnCompletion(Request& request, int result) {
   if (result == -ECANCELED || result == -EAGAIN) {
     delayed_requests_.push_back(&request);
     retry_timer_.StartOrKeepEarlier(kRetryDelay);
-  } else if (probe::Get(probe::kMode) == 2 && request.operation.type == FileOperation::Type::kDurableWrite && std::cmp_equal(result, request.operation.size)) {
-    request.operation.type = FileOperation::Type::kSync;
-    request.operation.size = 0;
-    request.operation.buffers.clear();
-    Submit(request);
   } else if (!ApplyResult(request.operation, result)) {
     Submit(request);
   } else if (waiting_operations_.empty()) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 #include <utility>
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -76,18 +74,6 @@ Task<> BlockWriter::WriteBlocks(std::function<void(double)> on_progress) {
       co_await flushers.WaitUntilAtMost(limit * 3 / 4);
       const size_t writing_count = std::min(first, flushers.GetCount() * (end - first));
       on_progress(static_cast<double>(first - writing_count) / static_cast<double>(blocks_.size()));
-    }
-    if (device_.credit_per_block > 0) {
-      if (device_.credit < 1) {
-        Condition condition(device_.GetLoop());
-        device_.credit_condition = &condition;
-        co_await condition.Wait(5ms);
-        device_.credit_condition = nullptr;
-        if (probe::Get(probe::kF)) co_await Sleep(device_.GetLoop(), Duration::zero());
-        device_.credit = std::max(device_.credit, 1.0);
-        on_progress(static_cast<double>(first - std::min(first, flushers.GetCount())) / static_cast<double>(blocks_.size()));
-      }
-      device_.credit -= end - first;
     }
     device_.Write(blocks_[first].offset, std::move(data), Device::Durability::kAfterSync,
                   flushers.Start());

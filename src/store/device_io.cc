@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <utility>
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -63,8 +61,7 @@ void StoreDevice::Read(uint64_t offset, const Buffer& destination,
   const uint64_t bucket_id = request_ages_.StartRequest(loop_.GetTime());
   device_->Read(
       offset, destination,
-      [this, offset, destination, bucket_id, done = std::move(done), start = ReadClock()](const Status& status) mutable {
-        probe::Record(probe::kRead, ReadClock() - start);
+      [this, offset, destination, bucket_id, done = std::move(done)](const Status& status) mutable {
         request_ages_.FinishRequest(bucket_id);
         if (error_) return;
         if (status) return done({});
@@ -157,8 +154,7 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
   }
   write->age_bucket_id = request_ages_.StartRequest(loop_.GetTime());
   device_->Write(request.offset, request.data, request.durability,
-                 [this, write = std::move(write), start = ReadClock()](const Status& status) mutable {
-                   if (write->durability == Device::Durability::kAfterSync) probe::Record(probe::kBlockWrite, ReadClock() - start);
+                 [this, write = std::move(write)](const Status& status) mutable {
                    OnWritten(std::move(write), status);
                  });
 }

@@ -112,13 +112,6 @@ class StoreDevice {
   bool IsWriteOnly() const;
   uint64_t GetReadErrorCount() const { return read_error_count_; }
 
-  // Experiment: block writes follow journal writes.
-  double credit_per_block = 0;
-  double credit = 0;
-  Condition* credit_condition = nullptr;
-  TimePoint last_journal_time;
-  EventLoop& GetLoop() { return loop_; }
-
  private:
   struct PendingWrite {
     uint64_t offset = 0;

@@ -6,8 +6,6 @@
 #include "store/flush_round.h"
 #include "store/flush_window.h"
 #include "store/snapshot_preserver.h"
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -167,7 +165,6 @@ Flusher::Urgency Flusher::GetRequestUrgency() {
 void Flusher::StartRoundIfDue() {
   if (!is_started_ || tasks_.GetTaskCount() > 0 || core_.device.HasFailed()) return;
   const TimePoint now = core_.loop.GetTime();
-  if (probe::Get(probe::kPause)) return check_timer_.Start(20ms);
   if (checkpointer_.GetPendingCount() >= kMaxPendingCheckpoints) {
     stall_start_time_ = stall_start_time_.value_or(now);
     return;
@@ -188,7 +185,7 @@ void Flusher::StartRoundIfDue() {
     const bool is_large =
         size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
         core_.journal.GetEntryCount() >= core_.journal.GetMaxEntryCount() / 2 ||
-        (!probe::Get(probe::kE) && size >= std::max(kMinRoundSize, last_replica_count_ * kMinRoundSizePerReplica) &&
+        (size >= std::max(kMinRoundSize, last_replica_count_ * kMinRoundSizePerReplica) &&
          age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
     is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
     if (!is_due)
@@ -235,12 +232,6 @@ uint64_t Flusher::UpdateWindow(uint32_t flusher_count) {
                           .journal_fill = core_.throttle.GetFill(),
                           .yields_to_journal = !is_awaited && journal.WaitsForDevice() &&
                                                core_.shared->HasSmallRequests(now)});
-  core_.device.credit_per_block = 0;
-  if (probe::Get(probe::kA) && !is_awaited && journal.WaitsForDevice() && core_.shared->HasSmallRequests(now) && core_.throttle.GetFill() < 0.2 && now - core_.device.last_journal_time < 3ms) {
-    core_.device.credit_per_block = probe::Get(probe::kA) / 4.0 * std::max(1.0, core_.throttle.GetFill() * 12);
-    return 64;
-  }
-  if (probe::Get(probe::kWindow)) return std::max<uint64_t>(window, probe::Get(probe::kWindow));
   SetUtilization(now, std::min(static_cast<double>(window) / flusher_count, 1.0));
   return window;
 }

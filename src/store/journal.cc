@@ -6,15 +6,12 @@
 #include "store/batch_parity.h"
 #include "store/sealed_record.h"
 #include "store/stamped_batch.h"
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 namespace {
 
 // Records that arrive meanwhile share the next write.
 constexpr size_t kMaxBatchesInFlight = 4;
-
 constexpr Duration kCommitDelay = 10ms;
 constexpr uint64_t kMinEntryLimit = 65536;
 
@@ -163,7 +160,6 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
   batch.payload_size += size;
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
   ++batch.entry_count;
-  batch.arrival_times.push_back(loop_.GetTime());
   ++entry_count_;
   AddParityToOpenBatch();
   batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
@@ -264,7 +260,6 @@ void Journal::Submit() {
 // shard may have one write, whose completion then submits the next (journal/node-write-path.md).
 bool Journal::HasRoomForWrite() const {
   size_t write_count = submitted_count_ - durable_count_;
-  if (const int64_t slots = probe::Get(probe::kSlots)) return std::cmp_less(write_count, slots);
   if (write_count > 0 && submitted_count_ + 1 == batches_.size())
     write_count += device_.CountFlushesOfOtherShards();
   return write_count < kMaxBatchesInFlight;
@@ -302,13 +297,7 @@ void Journal::SubmitBatch(Batch& batch) {
   previous_checksum_ = batch.checksum;
   submitted_position_ = batch.end_position;
   batch.submit_time = loop_.GetTime();
-  batch.exact_submit_time = ReadClock();
   ++batch_count_;
-  device_.last_journal_time = loop_.GetTime();
-  if (device_.credit_condition != nullptr) {
-    device_.credit += device_.credit_per_block * batch.payload_size / kBlockSize;
-    if (device_.credit >= probe::Get(probe::kB) && !probe::Get(probe::kG)) device_.credit_condition->NotifyAll();
-  }
   written_bytes_ += batch.end_position - batch.position;
 }
 
@@ -363,9 +352,6 @@ void Journal::WritePayloadThenHeader(Batch& batch) {
 
 void Journal::OnBatchWritten(Batch& written_batch) {
   written_batch.is_written = true;
-  if (device_.credit_condition != nullptr && device_.credit >= probe::Get(probe::kB) && probe::Get(probe::kG)) device_.credit_condition->NotifyAll();
-  const TimePoint now = written_batch.written_time = ReadClock();
-  probe::Record(probe::kJournalWrite, now - written_batch.exact_submit_time);
   write_latency_.Record(loop_.GetTime() - written_batch.submit_time);
   waits_for_device_ = loop_.GetTime() > written_batch.submit_time;
   if (!batches_[durable_count_].is_written) return;
@@ -373,8 +359,6 @@ void Journal::OnBatchWritten(Batch& written_batch) {
        ++durable_count_) {
     const Batch& batch = batches_[durable_count_];
     durable_position_ = batch.end_position;
-    for (const TimePoint time : batch.arrival_times)
-      probe::Record(probe::kEntry, now - time, batch.exact_submit_time - time, batch.written_time - batch.exact_submit_time, now - batch.written_time);
     for (const auto& [replica, last_seq, commit_seq] : batch.touches) {
       replica->durable_seq = std::max(replica->durable_seq, last_seq);
       replica->MarkStable(commit_seq);

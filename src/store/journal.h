@@ -44,8 +44,6 @@ struct Batch {
   bool is_next_sector_stamped = false;
   uint64_t stamping_end_position = 0;
   TimePoint submit_time;
-  TimePoint exact_submit_time, written_time;
-  absl::InlinedVector<TimePoint, 4> arrival_times;
   absl::InlinedVector<Touch, 2> touches;
   std::vector<Control> controls;  // Without the commit marks.
   Buffer header;                  // Has the records, until the batch is submitted.

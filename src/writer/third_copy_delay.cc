@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include "base/probe.h"
-#include "io/clock.h"
 
 namespace walbd {
 
@@ -23,7 +21,7 @@ void ThirdCopyDelay::Update() {
     // Otherwise the next entry would come too late to share the packet.
     const bool is_busy = now - std::exchange(last_entry_time_, now) < kMaxDelay &&
                          window_.GetCommitLatency() < kMaxDelay / 2;
-    if (is_busy && !deadline_ && probe::Get(probe::kThird) != 1) deadline_ = now + kMaxDelay;
+    if (is_busy && !deadline_) deadline_ = now + kMaxDelay;
   }
   if (!deadline_) return;
   const TimePoint send_time = ComputeSendTime(*deadline_);
@@ -51,7 +49,7 @@ TimePoint ThirdCopyDelay::ComputeSendTime(TimePoint deadline) const {
   }
   const uint64_t awaited_seq = std::max(window_.GetCompletedSeq(), sent_seq) + 1;
   if (awaited_seq > last_seq_) return deadline;
-  const Duration quorum_timeout = window_.GetCommitLatency() * (probe::Get(probe::kD) ? probe::Get(probe::kD) : 6) / 4;
+  const Duration quorum_timeout = window_.GetCommitLatency() * 3 / 2;
   return std::min(deadline, window_.GetNumberingTime(awaited_seq) + quorum_timeout);
 }
 
