@@ -15,7 +15,12 @@ A running hash of the epochs was rejected: it cannot be compared without the epo
 
 **Cost.** Up to 2 KiB in each metadata record, while a member has been away for more than 64 epochs.
 
-**What remains.** The list has the epochs that *any* member missed. If the lagging replica had already missed 64 epochs before the rollback, the conflicting one is not kept, and the
+**A full list.** The list has the epochs that *any* member missed. If the lagging replica had already missed 64 before the rollback, the conflicting one was not kept. But an epoch that was committed without one of three
+voters is on the other two. So a writer that has the lagging replica's promise tells the members, in `absent_voter_seq`, to drop the epochs that it missed.
+
+Keeping the epochs after each member's witnessed position was rejected: a writer can pass on an outdated position of an absent member.
+
+**What remains.** That inference needs an epoch of the present membership. If the membership changes between the rollback and the next epoch, the list stays full, and the
 returning replica resyncs as before. `R9ReplicaThatCannotProveItsLogComparesEveryBlock` has that history. A writer of release 0.4 drops the list.
 
-**Test.** `DivergenceTest.R9ReplicaThatReturnsAfterManyEpochsIsKeptAsDiverged`.
+**Tests.** `DivergenceTest.R9ReplicaThatReturnsAfterManyEpochsIsKeptAsDiverged` and `R9ReplicaIsKeptAsDivergedAlthoughTheThirdHadMissedManyEpochs`.

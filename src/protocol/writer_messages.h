@@ -184,6 +184,8 @@ struct FollowRequest {
   OwnershipProof ownership_proof;  // Of the promise whose record the writer adopted.
   LogPosition deferral_position;   // The highest that a member has reported in an AttachReply.
   EpochHistory missed_epochs;      // Of the promise whose log the writer adopted.
+  // Each voter that has not promised has the epochs that start up to this seq.
+  uint64_t absent_voter_seq = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
@@ -194,6 +196,7 @@ struct FollowRequest {
     visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
     visit(86, self.missed_epochs);
+    visit(87, self.absent_voter_seq);
   }
 };
 

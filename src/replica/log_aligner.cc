@@ -38,6 +38,8 @@ bool LogAligner::MatchLog(const FollowRequest& request) {
   TruncateLog(match.seq);
   core_.metadata.matched_epoch = request.epochs.back().epoch;
   core_.metadata.ownership = request.ownership;
+  core_.metadata.absent_voter_seq =
+      std::max(core_.metadata.absent_voter_seq, request.absent_voter_seq);
   SaveEpochs(std::move(epochs), request.missed_epochs);
   core_.metadata.deferral_position =
       std::max(core_.metadata.deferral_position, request.deferral_position);
@@ -50,8 +52,8 @@ void LogAligner::SaveEpochs(EpochHistory epochs, const EpochHistory& missed_epoc
   EpochHistory& saved = metadata.missed_epochs;
   saved.clear();
   const auto save_if_missed = [&](const EpochRecord& record) {
-    const uint64_t min_seq =
-        std::max(metadata.released_seq, saved.empty() ? 0 : saved.back().first_seq);
+    const uint64_t min_seq = std::max({metadata.released_seq, metadata.absent_voter_seq,
+                                       saved.empty() ? 0 : saved.back().first_seq});
     if (record.first_seq > min_seq && saved.size() < kMaxMissedEpochCount) saved.push_back(record);
   };
   std::ranges::for_each(missed_epochs, save_if_missed);

@@ -227,6 +227,7 @@ void Replica::ApplyForcedRecovery() {
   core_.metadata.promised_epoch =
       std::max(core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(generation));
   core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.
+  core_.metadata.absent_voter_seq = 0;
   core_.metadata.is_diverged = false;
   core_.metadata.lacked_commit.reset();
   core_.metadata.is_unverified = false;

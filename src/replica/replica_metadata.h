@@ -37,7 +37,8 @@ struct ResyncRecord {
   std::vector<CopiedRange> copied_ranges;
   // The copy has ended, and SnapshotSet::StartImport has followed it.
   bool is_importing_snapshots = false;
-  uint64_t imported_snapshot_seq = 0;  // The end of the log at a restart during such an import.
+  // The end of the log at a restart during such an import, or the released seq of an unproven log.
+  uint64_t imported_snapshot_seq = 0;
   // A committed position. No copied block is newer than both it and the stable seq of the log, so
   // the resync ends only when the log has reached it. Needs kFeatureFormatVersion.
   LogPosition newest_position;
@@ -86,11 +87,12 @@ struct ReplicaMetadata {
   // The last kMaxSavedEpochCount epochs of that writer's log. The log itself forgets an epoch as
   // soon as a later one is stable.
   EpochHistory matched_epochs;
-  // The first committed epochs that start after `released_seq` and have left `matched_epochs`. They
-  // show whether a member that was absent for that long has diverged.
+  // The first committed epochs that start after both of the next two seqs and have left
+  // `matched_epochs`. They show whether a member that was absent for that long has diverged.
   EpochHistory missed_epochs;
-  uint64_t released_seq = 0;  // The highest LogMarks::released_seq. It may be saved late.
-  CommitWitness witness;      // From the last MarkRequest that had one.
+  uint64_t released_seq = 0;      // The highest LogMarks::released_seq. It may be saved late.
+  uint64_t absent_voter_seq = 0;  // The highest of any FollowRequest.
+  CommitWitness witness;          // From the last MarkRequest that had one.
   // See ReplicaStatus for these three.
   bool is_diverged = false;
   std::optional<LackedCommit> lacked_commit;
@@ -122,6 +124,7 @@ struct ReplicaMetadata {
     visit(2, self.matched_epochs);
     visit(86, self.missed_epochs);
     visit(87, self.released_seq);
+    visit(89, self.absent_voter_seq);
     visit(3, self.is_diverged);
     visit(88, self.lacked_commit);
     visit(4, self.is_unverified);

@@ -47,6 +47,22 @@ bool IsHeldByEstablishedOwner(const MemberSession& member) {
          member.GetRejection()->is_owner_established;
 }
 
+// See FollowRequest::absent_voter_seq. Of three voters, two have committed the first epoch that
+// `source` lists, so the third has it if one of those that have promised lacks it.
+uint64_t InferAbsentVoterSeq(const VolumeLayout& layout, const MemberSessions& members,
+                             const AttachReply& source) {
+  if (source.epochs.empty() || members.size() != kReplicaCount) return 0;
+  const EpochRecord& committed = source.epochs.front();
+  const auto lacks_epoch = [&committed](const auto& member) {
+    return member->HasPromised() && !member->GetPromise().is_resyncing &&
+           member->GetPromise().last_position.epoch < committed.epoch;
+  };
+  const bool is_proven = committed.first_seq > 1 &&
+                         committed.generation >= layout.GetMembershipGeneration() &&
+                         std::ranges::any_of(members, lacks_epoch);
+  return is_proven ? committed.first_seq : 0;
+}
+
 }  // namespace
 
 Attacher::Attacher(EventLoop& loop, Options options, const VolumeLayout& layout,
@@ -399,6 +415,7 @@ void Attacher::AdoptHighestLog() {
   epochs_ = promise.epochs;
   earlier_epochs_ = promise.earlier_epochs;
   missed_epochs_ = promise.missed_epochs;
+  absent_voter_seq_ = InferAbsentVoterSeq(layout_, members_, promise);
   epochs_.push_back({.epoch = requested_epoch_,
                      .first_seq = promise.last_position.seq + 1,
                      .session_id = plan->last_session_id,
@@ -421,7 +438,8 @@ void Attacher::FollowPromisedMembers() {
                           .last_resent_seq = handler_.GetWindow().GetLastResentSeq(),
                           .earlier_epochs = earlier_epochs_,
                           .deferral_position = deferral_position,
-                          .missed_epochs = missed_epochs_};
+                          .missed_epochs = missed_epochs_,
+                          .absent_voter_seq = absent_voter_seq_};
     policy_.CompleteFollowRequest(request);
     member->Follow(request);
   }

@@ -171,8 +171,9 @@ class Attacher {
   bool has_yielded_to_client_ = false;
   uint64_t committed_generation_ = 0;
   EpochHistory epochs_;
-  EpochHistory earlier_epochs_;  // See AttachReply.
-  EpochHistory missed_epochs_;   // See AttachReply.
+  EpochHistory earlier_epochs_;    // See AttachReply.
+  EpochHistory missed_epochs_;     // See AttachReply.
+  uint64_t absent_voter_seq_ = 0;  // See FollowRequest.
   bool has_reported_loss_ = false;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.

@@ -179,11 +179,27 @@ TEST_P(DivergenceTest, R9ReplicaThatReturnsAfterManyEpochsIsKeptAsDiverged) {
   scenario.GetNode(kB).GetDisk().Wipe();
 }
 
-TEST_P(DivergenceTest, R9ReplicaThatCannotProveItsLogComparesEveryBlock) {
-  // The epochs that C misses leave no room for those that B will miss.
+TEST_P(DivergenceTest, R9ReplicaIsKeptAsDivergedAlthoughTheThirdHadMissedManyEpochs) {
   scenario.GetNode(kC).Kill();
   StartEpochs(scenario, kManyEpochCount);
   WriteWithoutCAndRollBack(scenario.Attach(kFirstGateway));
+  ContinueWithoutB(kManyEpochCount);
+  EXPECT_THAT(FetchVolumeStatus(scenario).problem, HasSubstr("the replica on node1 has diverged"));
+  OverwriteLostBlock();
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kB).GetDisk().Wipe();
+}
+
+TEST_P(DivergenceTest, R9ReplicaThatCannotProveItsLogComparesEveryBlock) {
+  // The epochs that C misses leave no room for those that B will miss. After a change of the
+  // membership, they no longer prove that B has them.
+  scenario.GetNode(kC).Kill();
+  StartEpochs(scenario, kManyEpochCount);
+  WriteWithoutCAndRollBack(scenario.Attach(kFirstGateway));
+  VolumeRecord record = FetchVolumeStatus(scenario).record;
+  record.layout.AdvanceMembership();
+  ASSERT_TRUE(
+      scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
   ContinueWithoutB(kManyEpochCount);
   CheckHealthBecomesOk(scenario);
   std::vector<std::optional<Hash128>> hashes;
