@@ -11,8 +11,8 @@ the volume had blocks from before and after the operation, and the plan did not 
 
 **Fix.** Without a quorum, `SelectLayoutRecipients` omits a member whose own layout has a confirmed rollback that the record lacks. The controller and the commands that wait for a current record use it.
 
-**Cost.** Such a member learns of other changes, such as a revoked grant, only once a second member answers. By reading, a replica that gets the layout beside a second one,
-which is lost before the replay ends, is still not recognized. That needs the last rollback's position in the layout.
+**Cost.** Such a member learns of other changes, such as a revoked grant, only once a second member answers. A replica that gets the layout beside a second one,
+which is lost before the replay ends, is recognized by [the rollback's end in that layout](recovery_exposes_partial_rollback.md).
 
 **Test.** `test_replica_without_a_quorum_keeps_the_layout_of_its_partial_import` in `tests/cluster/test_snapshot_recovery.py`.
 

@@ -10,6 +10,8 @@ Found by a model that tested the store.
 
 **Fix.** `MergeSurvivorLayout` takes the ancestors from the survivor's own layout, and the recovery confirms the parent as a clone's creation does. If the parent's snapshot is deleted, the plan states the loss.
 
-**Cost.** The volume is a clone again, and the command requires `--client-stopped`. By reading, an old disk that has received a later layout before the recovery is not recognized.
+A survivor may have a later layout and lack the copied blocks. From format version 5 on, that layout keeps the former ancestors and [the flatten's end](recovery_exposes_partial_rollback.md), and a log that ends earlier inherits again.
 
-**Test.** `test_recovery_from_before_a_flatten_inherits_again` in `tests/cluster/test_snapshot_recovery.py`, and `SurvivorLayoutTest`.
+**Cost.** The volume is a clone again, and the command requires `--client-stopped`.
+
+**Tests.** `FlattenTest.P9SurvivorWithALaterLayoutAndNoCopiesInheritsAgain`, `test_recovery_from_before_a_flatten_inherits_again` in `tests/cluster/test_snapshot_recovery.py`, and `SurvivorLayoutTest`.

@@ -11,6 +11,9 @@ Found by a model that tested the store.
 **Fix.** `MergeSurvivorLayout` keeps the rollback of the survivor's own layout, with its snapshot, and a controller finishes it. An incremental import is undone unless the survivor has its snapshot.
 A recorded rollback whose snapshot the survivor lacks is canceled.
 
-**Cost.** The volume is unavailable until the rollback ends. By reading, a survivor that has received a [later layout](later_layout_hides_partial_rollback.md) beside a second replica, and has replayed only a part of the rollback, is not recognized. The manual still advises to repeat the rollback then.
+A replica may get a [later layout](later_layout_hides_partial_rollback.md) before the rollback's writes. From format version 5 on, the layout therefore keeps the last rollback as an `EndedOperation`, with the
+generation and the highest seq at its end. A survivor whose log reaches neither repeats it. A record in the replica was rejected: one that was down throughout never has the rollback's layout, and can still replay a part.
 
-**Test.** `PartialRollbackIsRepeatedEvenIfItsSnapshotWasDeleted` in `tests/sim/scenarios/recovery_content_test.cc`.
+**Cost.** The volume is unavailable until the rollback ends. A survivor with a later layout that lacks the rollback's snapshot, or an import's new one, keeps its mixed blocks, and the plan says so.
+
+**Tests.** `RollbackTest.P9SurvivorWithALaterLayoutRepeatsTheRollback`, and `PartialRollbackIsRepeatedEvenIfItsSnapshotWasDeleted` in `tests/sim/scenarios/recovery_content_test.cc`.

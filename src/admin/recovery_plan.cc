@@ -282,7 +282,7 @@ Task<Status> FetchAndMergeLayout(ClusterAccess cluster, const ReplicaStatus& sur
   if (!own_layout) co_return std::unexpected(own_layout.error());
   Result<std::vector<VolumeRecord>> records;
   const VolumeSettings& settings = plan.record.layout.settings;
-  if (!settings.snapshots.records.empty() ||
+  if (!settings.snapshots.records.empty() || !own_layout->settings.ended_operations.empty() ||
       own_layout->settings.clone.HasParent() != settings.clone.HasParent()) {
     Catalog catalog(cluster.metadata);
     records = co_await catalog.ListVolumes();

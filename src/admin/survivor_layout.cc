@@ -24,6 +24,7 @@ class LayoutMerger {
     EndGroupRequest();
     MergeRollback();
     MergeAncestors();
+    settings_.ended_operations.clear();  // Their seqs are not those of the recovered log.
     if (own_layout_.settings.is_importing && !settings_.is_importing)
       plan_.description +=
           "That replica stopped during the volume's import, and may lack a part.\n";
@@ -33,6 +34,18 @@ class LayoutMerger {
  private:
   bool HasSnapshot(uint64_t snapshot_id) const {
     return own_snapshots_.HasId(snapshot_id) && !survivor_.LacksSnapshot(snapshot_id);
+  }
+
+  // Returns the operation of that kind whose end the survivor's layout has and its log lacks.
+  const EndedOperation* FindUnreachedOperation(bool is_flatten) const {
+    for (const EndedOperation& operation : own_layout_.settings.ended_operations) {
+      if (operation.IsFlatten() == is_flatten &&
+          survivor_.committed_generation < operation.generation &&
+          plan_.survivor_position.seq < operation.last_seq) {
+        return &operation;
+      }
+    }
+    return nullptr;
   }
 
   // Without a fork, a snapshot that only the survivor lists has been deleted.
@@ -90,9 +103,15 @@ class LayoutMerger {
       plan_.description += "The volume's rollback is canceled: that replica lacks its snapshot.\n";
       rollback.reset();
     }
-    const Rollback own_rollback = own_layout_.settings.rollback.value_or(Rollback());
-    if (!own_rollback.IsConfirmed() || HasFinishedImport(own_rollback)) return;
-    plan_.description += "That replica stopped during a rollback or an incremental import";
+    Rollback own_rollback = own_layout_.settings.rollback.value_or(Rollback());
+    if (own_rollback.IsConfirmed() && !HasFinishedImport(own_rollback)) {
+      plan_.description += "That replica stopped during a rollback or an incremental import";
+    } else if (const EndedOperation* ended = FindUnreachedOperation(/*is_flatten=*/false)) {
+      own_rollback = ended->rollback;
+      plan_.description += "That replica lacks writes of a rollback or an incremental import";
+    } else {
+      return;
+    }
     if (!HasSnapshot(own_rollback.snapshot_id)) {
       plan_.description +=
           ", and lacks its snapshot. Its blocks may be from before and after it.\n";
@@ -105,10 +124,12 @@ class LayoutMerger {
     AdoptSnapshot(*own_snapshots_.FindById(own_rollback.snapshot_id));
   }
 
-  // The survivor's holes are inherited blocks if and only if its layout has ancestors.
+  // The survivor's holes are inherited blocks if and only if it lacks the end of a flatten.
   void MergeAncestors() {
     CloneSettings& clone = settings_.clone;
     std::vector<Ancestor> ancestors = own_layout_.settings.clone.ancestors;
+    if (const EndedOperation* ended = FindUnreachedOperation(/*is_flatten=*/true))
+      ancestors = ended->ancestors;
     if (ancestors.empty()) {
       clone.ancestors.clear();
       clone.is_flattening = false;

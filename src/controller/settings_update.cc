@@ -6,12 +6,41 @@
 #include "controller/clone_admin.h"
 #include "controller/current_record.h"
 #include "controller/grant_settlement.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 namespace {
 
 constexpr int kMaxSettingsAttempts = 5;  // The controller changes the record during a replacement.
 constexpr size_t kMaxGrantCount = 32;
+
+// Records in `settings` the end of a rollback or a flatten that `volume` still has.
+Task<Status> RecordEndedOperation(ClusterAccess cluster, const VolumeStatus& volume,
+                                  VolumeSettings& settings) {
+  const VolumeSettings& previous = volume.record.layout.settings;
+  EndedOperation ended{.generation = volume.record.layout.generation + 1};
+  if (previous.rollback && previous.rollback->IsConfirmed() && !settings.rollback) {
+    ended.rollback = *previous.rollback;
+  } else if (previous.clone.HasParent() && !settings.clone.HasParent()) {
+    ended.ancestors = previous.clone.ancestors;
+    for (Ancestor& ancestor : ended.ancestors) ancestor.members.clear();
+  } else {
+    co_return Status();
+  }
+  Catalog catalog(cluster.metadata);
+  const Result<bool> has_format = co_await catalog.HasFormatVersion(kIdentityFormatVersion);
+  if (!has_format) co_return std::unexpected(has_format.error());
+  if (!*has_format) co_return Status();
+  for (const MemberStatus& member : volume.members) {
+    if (member.replica)
+      ended.last_seq = std::max(ended.last_seq, member.replica->last_position.seq);
+  }
+  std::erase_if(settings.ended_operations, [&ended](const EndedOperation& operation) {
+    return operation.IsFlatten() == ended.IsFlatten();
+  });
+  settings.ended_operations.push_back(std::move(ended));
+  co_return Status();
+}
 
 // Returns the recorded layout, and its members with their current addresses in `resolved_members`.
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
@@ -25,6 +54,8 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     const size_t grant_count = record.layout.settings.granted_gateways.size();
     Status edited = edit(inspection->status, record);
     if (edited) edited = co_await CheckSnapshotRemoval(cluster, inspection->status.record, record);
+    if (edited)
+      edited = co_await RecordEndedOperation(cluster, inspection->status, record.layout.settings);
     if (!edited) co_return std::unexpected(edited.error());
     edited = CheckGrantCount(name, record.layout.settings, grant_count);
     if (!edited) co_return std::unexpected(edited.error());

@@ -31,6 +31,7 @@ uint32_t GetRecordVersion(const NodeRecord& record) {
 }
 
 uint32_t GetRecordVersion(const VolumeRecord& record) {
+  if (!record.layout.settings.ended_operations.empty()) return kIdentityFormatVersion;
   if (record.layout.recovery_generation != 0) return kFeatureFormatVersion;
   if (record.layout.rename_generation != 0 || !record.layout.settings.labels.empty())
     return kFeatureFormatVersion;

@@ -97,30 +97,70 @@ std::vector<Member> ParseMembers(JsonView json) {
   return members;
 }
 
+Json FormatAncestors(const std::vector<Ancestor>& ancestors) {
+  Json json = Json::array();
+  for (const Ancestor& ancestor : ancestors) {
+    json.push_back(Json::array({FormatId(ancestor.volume_id), ancestor.volume_name,
+                                FormatId(ancestor.snapshot_id), ancestor.size_bytes,
+                                FormatMembers(ancestor.members)}));
+  }
+  return json;
+}
+
+std::vector<Ancestor> ParseAncestors(JsonView json) {
+  std::vector<Ancestor> ancestors;
+  for (const JsonView ancestor : ParseArray(json)) {
+    ancestors.push_back({ParseId(ancestor.at(0)), std::string(ParseString(ancestor.at(1))),
+                         ParseId(ancestor.at(2)), ParseUnsigned(ancestor.at(3)),
+                         ParseMembers(ancestor.at(4))});
+  }
+  return ancestors;
+}
+
 Json FormatCloneSettings(const CloneSettings& settings) {
-  Json json = {{"ancestors", Json::array()},
+  Json json = {{"ancestors", FormatAncestors(settings.ancestors)},
                {"flattening", settings.is_flattening},
                {"cloned_snapshots", Json::array()}};
-  for (const Ancestor& ancestor : settings.ancestors) {
-    json["ancestors"].push_back(Json::array({FormatId(ancestor.volume_id), ancestor.volume_name,
-                                             FormatId(ancestor.snapshot_id), ancestor.size_bytes,
-                                             FormatMembers(ancestor.members)}));
-  }
   for (const uint64_t id : settings.cloned_snapshot_ids)
     json["cloned_snapshots"].push_back(FormatId(id));
   return json;
 }
 
 CloneSettings ParseCloneSettings(JsonView json) {
-  CloneSettings settings{.is_flattening = GetField(json, "flattening").get_bool()};
-  for (const JsonView ancestor : ParseArray(GetField(json, "ancestors"))) {
-    settings.ancestors.push_back({ParseId(ancestor.at(0)), std::string(ParseString(ancestor.at(1))),
-                                  ParseId(ancestor.at(2)), ParseUnsigned(ancestor.at(3)),
-                                  ParseMembers(ancestor.at(4))});
-  }
+  CloneSettings settings{.ancestors = ParseAncestors(GetField(json, "ancestors")),
+                         .is_flattening = GetField(json, "flattening").get_bool()};
   for (const JsonView id : ParseArray(GetField(json, "cloned_snapshots")))
     settings.cloned_snapshot_ids.push_back(ParseId(id));
   return settings;
+}
+
+Json FormatRollback(const Rollback& rollback) {
+  return Json::array({FormatId(rollback.id), FormatId(rollback.snapshot_id), rollback.generation});
+}
+
+Rollback ParseRollback(JsonView json) {
+  return {ParseId(json.at(0)), ParseId(json.at(1)), ParseUnsigned(json.at(2))};
+}
+
+Json FormatEndedOperation(const EndedOperation& operation) {
+  Json json = {{"generation", operation.generation}, {"last_seq", operation.last_seq}};
+  if (operation.IsFlatten()) {
+    json["ancestors"] = FormatAncestors(operation.ancestors);
+  } else {
+    json["rollback"] = FormatRollback(operation.rollback);
+  }
+  return json;
+}
+
+EndedOperation ParseEndedOperation(JsonView json) {
+  EndedOperation operation{.generation = ParseUnsigned(GetField(json, "generation")),
+                           .last_seq = ParseUnsigned(GetField(json, "last_seq"))};
+  if (const auto rollback = FindField(json, "rollback")) {
+    operation.rollback = ParseRollback(*rollback);
+  } else {
+    operation.ancestors = ParseAncestors(GetField(json, "ancestors"));
+  }
+  return operation;
 }
 
 Json FormatSettings(const VolumeSettings& settings) {
@@ -137,9 +177,9 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (settings.snapshots != SnapshotSettings())
     json["snapshots"] = FormatSnapshotSettings(settings.snapshots);
   if (settings.clone != CloneSettings()) json["clone"] = FormatCloneSettings(settings.clone);
-  if (const std::optional<Rollback>& rollback = settings.rollback)
-    json["rollback"] = Json::array(
-        {FormatId(rollback->id), FormatId(rollback->snapshot_id), rollback->generation});
+  if (settings.rollback) json["rollback"] = FormatRollback(*settings.rollback);
+  for (const EndedOperation& operation : settings.ended_operations)
+    json["ended_operations"].push_back(FormatEndedOperation(operation));
   if (!settings.device_class.empty()) json["class"] = settings.device_class;
   for (const Label& label : settings.labels) json["labels"][label.key] = label.value;
   return json;
@@ -168,8 +208,11 @@ VolumeSettings ParseSettings(JsonView json) {
     settings.snapshots = ParseSnapshotSettings(*snapshots);
   if (const auto clone = FindField(json, "clone")) settings.clone = ParseCloneSettings(*clone);
   if (const auto rollback = FindField(json, "rollback"))
-    settings.rollback = Rollback{ParseId(rollback->at(0)), ParseId(rollback->at(1)),
-                                 ParseUnsigned(rollback->at(2))};
+    settings.rollback = ParseRollback(*rollback);
+  if (const auto operations = FindField(json, "ended_operations")) {
+    for (const JsonView operation : ParseArray(*operations))
+      settings.ended_operations.push_back(ParseEndedOperation(operation));
+  }
   if (const auto name = FindField(json, "class")) settings.device_class = ParseString(*name);
   if (const auto labels = FindField(json, "labels")) {
     const simdjson::dom::object object = labels->get_object();

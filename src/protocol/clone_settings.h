@@ -68,4 +68,20 @@ struct Rollback {
   }
 };
 
+// A rollback or a flatten that has ended. A replica may get that layout before the operation's
+// writes, so a forced recovery compares the survivor's log with the end.
+struct EndedOperation {
+  uint64_t generation = 0;          // Of the layout that ended it.
+  uint64_t last_seq = 0;            // The highest of any member at that time.
+  Rollback rollback;                // Its id is 0 for a flatten.
+  std::vector<Ancestor> ancestors;  // Of a flatten. They have no members.
+
+  bool IsFlatten() const { return rollback.id == 0; }
+
+  bool operator==(const EndedOperation&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.generation, self.last_seq, self.rollback, self.ancestors);
+  }
+};
+
 }  // namespace walbd

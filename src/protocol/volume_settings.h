@@ -69,6 +69,8 @@ struct VolumeSettings {
   SnapshotSettings snapshots;
   CloneSettings clone;
   std::optional<Rollback> rollback;
+  // The last of each kind since the last forced recovery. Format version 5.
+  std::vector<EndedOperation> ended_operations;
   // If it is not empty, replicas are placed only on stores of this class. Format version 4.
   std::string device_class;
   Labels labels;  // Format version 4.
@@ -104,6 +106,7 @@ struct VolumeSettings {
     visit(80, self.snapshots);
     visit(248, self.clone);
     visit(249, self.rollback);
+    visit(250, self.ended_operations);
     visit(252, self.labels);
     visit(254, self.device_class);
   }

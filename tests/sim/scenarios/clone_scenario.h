@@ -56,6 +56,25 @@ class CloneScenario : public Scenario {
   void ReadAllBlocks(Client& client) {
     Submit(client, RequestKind::kRead, CellRange::FromBlocks(0, client.session.GetBlockCount()));
   }
+  // C is down and lacks writes. Only its disk survives, and it gets each volume's latest layout
+  // before that volume is recovered from it.
+  void RecoverFromCWithLatestLayouts() {
+    for (const size_t index : {kA, kB}) {
+      GetNode(index).Kill();
+      GetNode(index).GetDisk().Wipe();
+    }
+    StartNodes({kA, kB, kC});
+    RunFor(10s);
+    for (CheckedVolume* volume : GetVolumes()) {
+      const VolumeLayout layout = GetLayout(*volume);
+      const auto member =
+          std::ranges::find(layout.members, GetNode(kC).GetAddress(),
+                            [](const Member& other) { return other.store.address; });
+      ASSERT_TRUE(CallStore(member->store, SetLayoutRequest{member->replica_id, layout}));
+      const RecoveryPlan plan = GetValue(PlanForcedRecovery(GetAdminAccess(), volume->name));
+      GetValue(ForceRecovery(GetAdminAccess(), plan, {/*is_client_stopped=*/true, GetUnixTime()}));
+    }
+  }
 
  private:
   static ClusterOptions AddSnapshotSpace(ClusterOptions options) {

@@ -56,6 +56,14 @@ TEST_P(FlattenTest, P9ContinuesAfterTheCommandIsKilledAndThePowerIsCut) {
   DeleteParent();
 }
 
+TEST_P(FlattenTest, P9SurvivorWithALaterLayoutAndNoCopiesInheritsAgain) {
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).Kill();
+  ASSERT_TRUE(Flatten());
+  scenario.RecoverFromCWithLatestLayouts();
+  scenario.ReadAllBlocks(scenario.AttachVolume(clone));
+}
+
 TEST_P(FlattenTest, P9CommandThatResumesAfterAClientDoesNotRepeatItsCopies) {
   Status status;
   TaskGroup command;

@@ -179,6 +179,21 @@ TEST_F(SurvivorLayoutTest, PartialRollbackIsRepeatedEvenIfItsSnapshotWasDeleted)
   EXPECT_TRUE(settings.snapshots.HasId(1));
 }
 
+TEST_F(SurvivorLayoutTest, EndedRollbackIsRepeatedOnlyIfTheLogEndsBeforeIt) {
+  const Rollback rollback{.id = 9, .snapshot_id = 1, .generation = 3};
+  own_layout.settings.ended_operations = {{.generation = 4, .last_seq = 100, .rollback = rollback}};
+  plan.survivor_position = {2, 100};
+  Merge();
+  EXPECT_FALSE(settings.rollback);
+  plan.survivor_position = {3, 99};
+  survivor.committed_generation = 4;  // A client may have written since.
+  Merge();
+  EXPECT_FALSE(settings.rollback);
+  survivor.committed_generation = 3;
+  Merge();
+  EXPECT_EQ(settings.rollback, rollback);
+}
+
 TEST_F(SurvivorLayoutTest, ImportWhoseSnapshotTheSurvivorHasIsNotUndone) {
   own_layout.settings.rollback = Rollback{.id = 9, .snapshot_id = 1, .generation = 3};
   own_layout.settings.snapshots.request_generation = 4;

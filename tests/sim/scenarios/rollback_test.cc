@@ -88,6 +88,23 @@ TEST_P(RollbackTest, P9InterruptedRollbackSurvivesAPowerCutAndKeepsItsSnapshot) 
   EXPECT_TRUE(RollBack(image));
 }
 
+TEST_P(RollbackTest, P9SurvivorWithALaterLayoutRepeatsTheRollback) {
+  ChangeContent(volume);
+  Result<uint64_t> result;
+  TaskGroup command;
+  command.Spawn(AssignResult(scenario.GetOperator().RollBack(image), result));
+  WaitUntilRollbackIsConfirmed();
+  scenario.RunFor(GetParam() * 2ms);
+  scenario.GetNode(kC).Kill();
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  ASSERT_TRUE(result);
+  scenario.RecoverFromCWithLatestLayouts();
+  ASSERT_TRUE(scenario.GetLayout(volume).settings.rollback);
+  ASSERT_TRUE(
+      scenario.PollUntil([&] { return !scenario.GetLayout(volume).settings.rollback; }, 120s));
+  scenario.ReadAllBlocks(scenario.AttachVolume(volume));
+}
+
 // Each layout change of the command waits longer for node C than a controller's takeover delay.
 TEST_P(RollbackTest, ControllerDoesNotCancelTheRollbackOfARunningCommand) {
   ChangeContent(volume);
