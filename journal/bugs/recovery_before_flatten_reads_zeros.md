@@ -10,7 +10,7 @@ Found by a model that tested the store.
 
 **Fix.** `MergeSurvivorLayout` takes the ancestors from the survivor's own layout, and the recovery confirms the parent as a clone's creation does. If the parent's snapshot is deleted, the plan states the loss.
 
-A survivor may have a later layout and lack the copied blocks. From format version 5 on, that layout keeps the former ancestors and [the flatten's end](recovery_exposes_partial_rollback.md), and a log that ends earlier inherits again.
+An old disk may get a later layout and lack the copied blocks. From format version 5 on, that layout keeps the former ancestors and [the flatten's end](recovery_exposes_partial_rollback.md), and a log that ends earlier inherits again.
 
 **Cost.** The volume is a clone again, and the command requires `--client-stopped`.
 

@@ -58,8 +58,13 @@ TEST_P(FlattenTest, P9ContinuesAfterTheCommandIsKilledAndThePowerIsCut) {
 
 TEST_P(FlattenTest, P9SurvivorWithALaterLayoutAndNoCopiesInheritsAgain) {
   scenario.RunFor(1s);
-  scenario.GetNode(kC).Kill();
+  NodeHost& node = scenario.GetNode(kC);
+  const DiskImage image = node.GetDisk().TakeSnapshot();
+  const std::vector<uint64_t> inherited_contents = clone.inherited_contents;
   ASSERT_TRUE(Flatten());
+  clone.inherited_contents = inherited_contents;  // The checker has dropped them.
+  node.Kill();
+  node.GetDisk().RestoreSnapshot(image);
   scenario.RecoverFromCWithLatestLayouts();
   scenario.ReadAllBlocks(scenario.AttachVolume(clone));
 }
