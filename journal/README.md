@@ -18,6 +18,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 - [Telling a torn journal batch from a damaged one](journal-stamps.md)
 - [Shards on disk](shard-format.md)
 - [Shards in the node: routing, threads and moves](shards.md)
+- [No moves between shards while a store serves](shard-moves.md)
 - [The slowest 1% of writes: threads, polling and iterations](tail-latency.md)
 - [Where block checksums are kept](checksums.md)
 - [The order of flushing](flush-order.md)
@@ -29,6 +30,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 - [Sparse store files](sparse-files.md)
 - [Discards on a full overcommitted store](full-store-discards.md)
 - [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
+- [The latency of a write on block devices](block-device-latency.md)
 - [The store's thread: cost per write, long steps and restart](store-latency.md)
 - [The node's cost for each write](node-write-path.md)
 - [Erasing foreign signatures](foreign-signatures.md)
@@ -42,6 +44,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 - [Delaying the third copy](third-copy.md)
 - [What to do about a slow third replica](slow-replica.md)
 - [Small requests beside bulk data](bulk-fairness.md)
+- [A database's log beside its checkpoints](database-logs.md)
 - [A resync whose source has damaged blocks](resync-from-damaged-source.md)
 - [How the controller replaces and deletes replicas](repair-and-deletion.md)
 - [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)

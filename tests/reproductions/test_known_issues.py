@@ -33,7 +33,6 @@ EXPECTED_FAILURES = [
     ("fleet/status_reports_deleted_volumes_unavailable", 25, RACY),
     ("fleet/unrelated_dead_nodes_keep_damaged_store", 65, STRICT),
     ("history/closed_connection_blocks_discard", 85, STRICT),
-    ("history/controller_truncates_witnessed_write", 45, RACY),
     ("history/damaged_tail_blocks_attach", 20, RACY),
     ("history/forced_detach_spares_silent_client", 15, STRICT),
     ("history/full_replica_never_gets_discard", 85, RACY),
@@ -51,16 +50,11 @@ EXPECTED_FAILURES = [
     ("limits/clone_reads_block_parent_repair", 60, RACY),
     ("limits/clone_reads_starve", 40, RACY),
     ("limits/resync_waits_for_unrelated_deletion", 75, RACY),
-    ("limits/shard_move_forces_resync", 45, RACY),
-    ("limits/shard_move_removes_quorum", 35, RACY),
     ("limits/slow_disk_exceeds_node_memory", 30, RACY),
-    ("limits/snapshot_index_load_halts_shard", 60, RACY),
     ("limits/tls_writes_exceed_gateway_memory", 20, RACY),
-    ("limits/trim_after_snapshot_halts_shard", 30, RACY),
     ("snapshots/clone_discard_bypasses_bandwidth_limit", 10, RACY),
     ("snapshots/copy_blocks_discard_on_full_store", 55, RACY),
     ("snapshots/group_snapshot_exceeds_capacity", 70, RACY),
-    ("snapshots/long_read_errors_destroy_snapshot_block", 55, RACY),
     ("snapshots/merge_stalls_on_full_store", 55, RACY),
     ("snapshots/read_of_lost_snapshot_waits", 40, STRICT),
     ("snapshots/overwrite_exceeds_snapshot_reservation", 35, RACY),
@@ -71,7 +65,6 @@ EXPECTED_FAILURES = [
     ("snapshots/snapshot_delete_frees_nothing_on_full_file_system", 60, RACY),
     ("snapshots/snapshot_outgrows_its_reservation", 45, RACY),
     ("store/attaches_exhaust_journal_reserve", 50, RACY),
-    ("store/crash_in_move_blocks_opening", 65, RACY),
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/delete_on_full_xfs", 25, RACY),
     ("store/full_disk_at_first_start", 40, RACY),
@@ -80,9 +73,7 @@ EXPECTED_FAILURES = [
     ("store/lost_page_write_before_switch", 30, RACY),
     ("store/reads_hang_on_full_file_system", 65, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),
-    ("store/shard_moves_stop_reads_on_full_file_system", 55, RACY),
     ("store/slow_replica_stays_behind", 40, RACY),
-    ("store/split_blocks_opening_on_full_file_system", 50, RACY),
     ("stress/read_storm", 20, RACY),
     ("vm/enable_vmstate_leaves_named_disk_unmigratable", 5, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),
@@ -110,7 +101,6 @@ SLOT_COUNTS = {
     "limits/clone_reads_block_parent_repair": 2,
     "limits/clone_reads_starve": 2,
     "limits/resync_waits_for_unrelated_deletion": 3,
-    "limits/shard_move_forces_resync": 2,
     "limits/slow_disk_exceeds_node_memory": 4,
     "limits/tls_writes_exceed_gateway_memory": 2,
 }
@@ -121,25 +111,19 @@ PASSING_COMMANDS = [
     "virsh_migration --front-end vhost-user",
     "virsh_migration --front-end nbd",
     "store/overcommit_full",
+    "history/controller_truncates_witnessed_write",
     "history/recovery_prefers_unmarked_lagging_replica",
     # One disk has missed the write of a checksum page before format version 3.
     "store/lost_page_write_before_switch --control",
 ]
 FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
 HAS_BLKIO_CGROUP = os.access("/sys/fs/cgroup/blkio", os.W_OK)
-HAS_CPU_CGROUP = os.access("/sys/fs/cgroup/cpu/cpu.cfs_quota_us", os.W_OK)
 HAS_KERNEL_SUPPORT = {
     "limits/clone_reads_block_parent_repair": HAS_BLKIO_CGROUP,
     "limits/clone_reads_starve": HAS_BLKIO_CGROUP,
-    "limits/shard_move_forces_resync": HAS_CPU_CGROUP,
-    "limits/shard_move_removes_quorum": HAS_CPU_CGROUP,
     "limits/slow_disk_exceeds_node_memory": HAS_BLKIO_CGROUP,
-    "limits/snapshot_index_load_halts_shard": HAS_BLKIO_CGROUP,
-    "limits/trim_after_snapshot_halts_shard": HAS_BLKIO_CGROUP,
-    "store/crash_in_move_blocks_opening": HAS_CPU_CGROUP,
     "store/delete_on_full_btrfs": "btrfs" in FILE_SYSTEMS,
     "store/delete_on_full_xfs": "xfs" in FILE_SYSTEMS,
-    "store/shard_moves_stop_reads_on_full_file_system": HAS_CPU_CGROUP,
     "stress/read_storm": HAS_BLKIO_CGROUP,
 }
 
@@ -253,6 +237,7 @@ def test_table_lists_the_scripts_of_the_open_bugs():
     table_names = {name for name, _, _ in EXPECTED_FAILURES}
     paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
     fixed_names = {SLOW_NODE_SCRIPT, "store/overcommit_full",
+                   "history/controller_truncates_witnessed_write",
                    "history/recovery_prefers_unmarked_lagging_replica"}
     assert table_names | fixed_names == {f"{path.parent.name}/{path.stem}" for path in paths}
     journal_text = "".join(read_open_bugs().values())
