@@ -49,12 +49,12 @@ the data was then the last copy.
 - A resync copies a false hole while no other voter answers. Waiting would stop a volume that has one node down and one lagging, whether or not it has
   the bug. The third replica keeps its data as doubtful when it returns.
 
-A model that wrote none of this checked the proof against the code, and found no evidence that separates the two histories. It considered two further rules, and implemented neither:
+A model that wrote none of this checked the proof against the code, and found no evidence that separates the two histories. It considered two further rules:
 
 | Rule for two holes against one copy with data | Why not |
 |---|---|
-| Serve the data | One dropped page write would then undo a discard. `AuditKeepsDataThatTwoPeersHaveAsAHole` has that history |
-| Refuse the read until an operator decides | That single fault would then fail reads. It also helps only if the third replica answers during the audit, since two replicas must serve without it, and not at all where release 0.4 has finished the audit |
+| Serve the data | Tried: the audit asked every voter, and filled a hole from any copy with data. A simulated volume with two false holes then read correctly. But `AuditKeepsDataThatTwoPeersHaveAsAHole`, in which one disk has missed a discard, failed: a client read the discarded data |
+| Refuse the read until an operator decides | Not tried. That single fault would then fail reads. It also helps only if the third replica answers during the audit, since two replicas must serve without it, and not at all where release 0.4 has finished the audit |
 
 **Tests.** `LostChecksumTest`, and `tests/reproductions/store/lost_page_write_before_switch.py`, which restores a page's earlier content on two nodes and is
 expected to fail. With `--control` it does so on one, and passes.
