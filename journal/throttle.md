@@ -62,6 +62,8 @@ headers. It is kept as a margin, because it makes the estimate converge within t
 On ext4 and an idle machine, three runs of the `overload` row then gave 0.82, 0.87 and 0.82, with a peak
 fill of 64% to 65%.
 
+A single stall of the flusher or of the device is no change of rate, and [has its own rule](bugs/throttle_prolongs_stall.md).
+
 ## Fairness
 
 **Quiet volumes.** Plain fair queueing lets an idle replica skip the queue once per step of the virtual

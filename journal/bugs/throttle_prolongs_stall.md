@@ -18,6 +18,9 @@ blocks in each 100 ms, with a 32 MiB journal and a steady rate of 730. The stall
 | Block writes, 1.5 s | 0 after 0.5 s \| 10, 63, 109, 198, 370 | 0 after 0.9 s \| 298, 548, 638, 614, 650 |
 | One sync, 0.4 s | 715, 693, 579, 0 \| 125, 222, 364 | 716, 571, 214, 107 \| 481, 631, 677 |
 
+Real processes show it too. The row ran on ext4 on a loop device, on a loaded machine, and `fsfreeze` stopped the file system for 1.5 s. In five alternating runs, the worst window of the following second had 0.36, 0.18, 0.63, 0.13 and 0.89
+of the median before the fix, and 0.26, 0.60, 0.80, 0.61 and 0.74 with it. The control had resumed in each. The remaining dip to 0.26 was not traced. The writer's pacer is the suspect.
+
 **Cause.** The throttle learned of a stall only when it was over. It admitted almost the full rate until the journal was full. It then counted the stall as the flusher's rate, and that estimate
 decays with the admitted blocks, which it had just reduced. A stalled sync also filled the journal before the throttle's curve turned down, because the curve follows the flusher and the space follows the checkpoints.
 
