@@ -46,9 +46,18 @@ rises only after 0.8 s at the smallest window, so a path that has become slower 
 | ext4, before | 207, 196 | 120, 64 | 261, 240 | 143, 156 |
 | After | 38, 26 | 46, 26 | 459, 371 | 140, 137 |
 
+On a 32-core EPYC VM that ran nothing else, three alternating runs of 5 s on loop devices, with both mechanisms switched off and on in one binary:
+
+| | Log's p99 | Separate log's p99 | Pages' p99 | Pages, MiB/s |
+|---|--:|--:|--:|--:|
+| Off | 32, 39, 28 | 13, 16, 16 | 44, 69, 49 | 336, 326, 343 |
+| On | 14, 10, 12 | 12, 10, 11 | 135, 59, 50 | 301, 348, 335 |
+
+In the simulator, on a link of 64 MiB/s, a log's longest write takes 126 ms without the window, 68 ms with the window but without passing, and under 25 ms with both.
+
 ## What it costs, and what remains
 
-- The pages lose 2 to 14% of their rate, and their p99 rises by up to three quarters.
+- The pages lose up to 14% of their rate. Their p99 rose by up to three quarters, and threefold in one run.
 - A volume starts with the full window, so the first burst after an attach still fills the queues once.
 - Only a write of less than 64 KiB passes, and the tracker follows eight logs in a volume. Other writes wait in the writer for as long as they waited in the path before.
 - The read of a log's next block could be made ahead of time. That was not built.
