@@ -45,6 +45,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 - [What to do about a slow third replica](slow-replica.md)
 - [Small requests beside bulk data](bulk-fairness.md)
 - [A database's log beside its checkpoints](database-logs.md)
+- [One volume's rate: sends on several threads](parallel-sends.md)
 - [A resync whose source has damaged blocks](resync-from-damaged-source.md)
 - [How the controller replaces and deletes replicas](repair-and-deletion.md)
 - [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)

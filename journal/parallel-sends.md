@@ -21,7 +21,10 @@ So the front end and the writer are not the limit. If the sends cost the thread 
 **The regression was not found.** Release 0.3 gave 73,000 in the same series, and the same binary varied by 40% between runs on an idle machine. Its stores used up to three threads for one volume, where
 a shard has one. That is the likely cause, and it was not shown.
 
-## Decision
+## The design, which is not in the product
+
+**Commit d7a37148 has it, and the next commit reverts it.** It gains only for one encrypted volume that saturates its thread. Its final form had run neither in a gateway nor under ThreadSanitizer, and it changes
+which thread encrypts for an unsplit store. It needs those tests before it returns.
 
 `SendWorkerPool` has three threads that encrypt and send queues above 16 KiB. A stream has one job at a time, so its bytes keep their order, and the loop executes a job that no thread has claimed after 200 µs.
 A gateway's `LoopScheduler` enables the pool for a loop above 85% utilization while three cores are idle. It disables the pool below 40%, or when no core is idle. The small jobs of

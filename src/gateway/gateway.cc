@@ -349,7 +349,6 @@ class ThreadedGateway final : public Gateway {
     Result<std::unique_ptr<LoopScheduler>> scheduler = LoopScheduler::Start("gateway-io", loops);
     if (!scheduler) return std::unexpected(std::move(scheduler.error()));
     scheduler_ = std::move(*scheduler);
-    scheduler_->AllowParallelSending();
     return {};
   }
 

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <tuple>
 #include <utility>
 
 #include "io/loop_assignment.h"
 #include "io/loop_group.h"
-#include "io/send_worker.h"
 #include "io/thread.h"
 
 namespace walbd {
@@ -25,11 +23,6 @@ constexpr Duration kPackingDelay = 1s;  // After any assignment.
 constexpr unsigned kCoresPerReservedCore = 16;
 // An assignment with as many threads as before must lower the peak utilization to this fraction.
 constexpr double kMaxRebalancedPeak = 0.85;
-// A loop starts to send in parallel above the first utilization, and stops below the second.
-constexpr double kParallelSendingStartUtilization = 0.85;
-constexpr double kParallelSendingStopUtilization = 0.4;
-// It also stops when fewer cores are idle on average.
-constexpr double kMinIdleCoresForParallelSending = 0.5;
 
 // Returns the weight that an average keeps after `elapsed`.
 double ComputeLoadDecay(Duration elapsed) {
@@ -79,11 +72,6 @@ void LoopScheduler::SpreadLoops() {
     loops_[index].assigned_thread = index % threads_.size();
   }
   for (size_t index = 0; index < threads_.size(); ++index) InterruptThread(index);
-}
-
-void LoopScheduler::AllowParallelSending() {
-  const std::scoped_lock lock(mutex_);
-  allows_parallel_sending_ = true;
 }
 
 void LoopScheduler::RunThread(size_t thread_index) {
@@ -195,29 +183,8 @@ void LoopScheduler::RecordSample(Thread& thread, std::span<const size_t> loop_in
     ScheduledLoop& scheduled = loops_[loop_indexes[index]];
     scheduled.utilization = std::lerp(sample.utilizations[index], scheduled.utilization, decay);
     scheduled.sample_time = now;
-    if (allows_parallel_sending_) UpdateParallelSending(scheduled, available_core_count);
   }
   if (may_reassign) ReassignLoops(available_core_count, is_overloaded && loop_indexes.size() > 1);
-}
-
-void LoopScheduler::UpdateParallelSending(ScheduledLoop& scheduled, size_t available_core_count) {
-  UringLoop& loop = *scheduled.loop;
-  if (loop.IsSendingInParallel()) {
-    if (scheduled.utilization < kParallelSendingStopUtilization ||
-        average_idle_core_count_ < kMinIdleCoresForParallelSending) {
-      std::ignore = loop.SetParallelSending(false);
-    }
-    return;
-  }
-  const size_t needed_core_count = used_thread_count_ + SendWorkerPool::kWorkerCount;
-  if (scheduled.utilization <= kParallelSendingStartUtilization ||
-      std::min(available_core_count, CountUsableCores()) < needed_core_count) {
-    return;
-  }
-  // Without the threads, the loop goes on sending by itself.
-  if (!loop.SetParallelSending(true)) return;
-  loop.CountEvent("io.parallel_sending_started");
-  average_idle_core_count_ -= SendWorkerPool::kWorkerCount;
 }
 
 size_t LoopScheduler::EstimateAvailableCores(TimePoint now) {

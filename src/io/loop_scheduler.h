@@ -47,8 +47,6 @@ class LoopScheduler {
   // Uses every thread at once, for a burst that would end before the samples show it. The loops are
   // packed again as after any other assignment.
   void SpreadLoops();
-  // From now on, a loop that saturates its thread sends in parallel while cores are idle.
-  void AllowParallelSending();
 
  private:
   struct ScheduledLoop {
@@ -92,7 +90,6 @@ class LoopScheduler {
   // the machine's idle ones except for a reserve.
   size_t EstimateAvailableCores(TimePoint now);
   void ReassignLoops(size_t available_core_count, bool is_overloaded);
-  void UpdateParallelSending(ScheduledLoop& scheduled, size_t available_core_count);
   // Makes the thread read the assignment and `is_stopping_` again.
   void InterruptThread(size_t thread_index);
 
@@ -104,7 +101,6 @@ class LoopScheduler {
   double average_idle_core_count_ = 0;  // As of `idle_core_sample_time_`.
   TimePoint idle_core_sample_time_;
   TimePoint assignment_time_;
-  bool allows_parallel_sending_ = false;
   bool is_stopping_ = false;
 };
 

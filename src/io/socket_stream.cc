@@ -18,18 +18,8 @@
 namespace walbd {
 namespace {
 
-// A queue up to this size may go to the loop's SendWorker, and a larger one to its SendWorkerPool.
+// A larger queue is sent by the loop, so that a handler sees it drain in the same iteration.
 constexpr size_t kMaxSendJobSize = 16 * kKiB;
-// The loop executes a large job that no worker has claimed for this long.
-constexpr Duration kSendJobClaimTimeout = 200us;
-
-// Like a non-blocking sendmsg. `tls_session` may be null.
-ssize_t SendVectors(const FileDescriptor& socket, tls::Session* tls_session,
-                    std::span<iovec> vectors) {
-  if (tls_session != nullptr) return tls_session->Send(socket, vectors);
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  return ::sendmsg(socket.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-}
 
 // POLLHUP and POLLERR count in addition to `events`.
 bool HasPendingEvent(const FileDescriptor& socket, int16_t events) {
@@ -94,7 +84,6 @@ Task<> SocketStream::RunConnect(std::string address) {
 
 void SocketStream::Authenticate(const AuthenticationOptions& options) {
   if (error_) return Close(*error_);
-  FinishSendJob();
   authentication_ = std::make_unique<tls::AuthenticationRequest>(
       tls::AuthenticationRequest{options, tls::GetProcessCredentials(), send_queue_.CopyBytes()});
   send_queue_.Consume(send_queue_.GetSize());
@@ -236,47 +225,20 @@ void SocketStream::ScheduleFlush() {
   context_.streams_to_flush.push_back(this);
 }
 
-bool SocketStream::FinishSendJob() {
-  if (!send_job_) return true;
+void SocketStream::FinishSendJob() {
+  if (!send_job_) return;
   const size_t sent_size = std::exchange(send_job_, nullptr)->Finish();
-  send_queue_.Consume(sent_size);
-  return sent_size > 0;
-}
-
-bool SocketStream::ShouldWaitForSendJob(const SendWorker* worker) const {
-  if (send_job_->IsDone()) return false;
-  if (send_job_plaintext_size_ > kMaxSendJobSize) {
-    return send_job_->IsClaimed() ||
-           context_.loop.GetTime() - send_job_time_ < kSendJobClaimTimeout;
-  }
-  // Later bytes never wait for a small job, and neither does a loop that has time to send.
-  return worker != nullptr && send_queue_.GetSize() == send_job_plaintext_size_;
-}
-
-bool SocketStream::TryStartSendJob(std::span<const iovec> vectors, SendWorker* worker) {
-  // Only local connections are plaintext, and they gain nothing (journal/parallel-sends.md).
-  if (!tls_session_) return false;
-  const bool is_large = send_queue_.GetSize() > kMaxSendJobSize;
-  const bool has_worker = is_large
-                              ? context_.send_pool != nullptr && context_.send_pool->HasIdleWorker()
-                              : worker != nullptr;
-  if (!has_worker) return false;
-  send_job_ = std::make_shared<SendJob>(
-      [&socket = socket_, tls_session = tls_session_.get(),
-       job_vectors = std::vector(vectors.begin(), vectors.end())]() mutable {
-        return SendVectors(socket, tls_session, job_vectors);
-      });
-  send_job_plaintext_size_ = send_queue_.GetSize();
-  send_job_time_ = context_.loop.GetTime();
-  is_large ? context_.send_pool->Submit(send_job_) : worker->Enqueue(send_job_);
-  return true;
+  send_queue_.Consume(tls_session_->RecordSentBytes(sent_size));
 }
 
 void SocketStream::Flush(SendWorker* worker) {
-  bool may_start_job = true;
   if (send_job_) {
-    if (ShouldWaitForSendJob(worker)) return ScheduleFlush();
-    may_start_job = FinishSendJob();  // Only the loop's own send detects a full or failed socket.
+    // Later bytes never wait for the worker, and neither does a loop that has time to send.
+    if (worker != nullptr && !send_job_->IsDone() &&
+        send_queue_.GetSize() == send_job_plaintext_size_) {
+      return ScheduleFlush();
+    }
+    FinishSendJob();
     if (send_queue_.GetSize() == 0 && handler_ != nullptr) return handler_->OnSendQueueEmpty();
   }
   if (!CanSend()) send_queue_.Consume(send_queue_.GetSize());
@@ -284,11 +246,18 @@ void SocketStream::Flush(SendWorker* worker) {
 
   std::array<iovec, IOV_MAX> vector_storage;
   const std::span<iovec> vectors = send_queue_.FillVectors(vector_storage);
-  if (may_start_job && TryStartSendJob(vectors, worker)) {
+  if (worker != nullptr && tls_session_ && !tls_session_->HasUnsentRecords() &&
+      send_queue_.GetSize() <= kMaxSendJobSize) {
+    send_job_ = std::make_shared<SendJob>(socket_.Get(), tls_session_->Seal(vectors));
+    send_job_plaintext_size_ = send_queue_.GetSize();
+    worker->Enqueue(send_job_);
     UpdateEvents();
     return ScheduleFlush();
   }
-  const ssize_t sent_size = SendVectors(socket_, tls_session_.get(), vectors);
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t sent_size = tls_session_
+                                ? tls_session_->Send(socket_, vectors)
+                                : ::sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (sent_size < 0 && errno != EAGAIN && errno != EINTR) {
     // The peer's last bytes may explain the failure. The shutdown puts an end after them.
     error_ = MakeConnectionError(errno).error();

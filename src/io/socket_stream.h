@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -34,7 +33,6 @@ struct SocketContext {
 
   EventLoop& loop;
   Poller& poller;
-  SendWorkerPool* send_pool = nullptr;  // While it is set, it makes the large sends.
   BufferArena receive_arena;
   std::vector<Buffer> free_send_chunks;
   std::vector<SocketStream*> streams_to_flush;  // Null where a stream was destroyed.
@@ -90,12 +88,8 @@ class SocketStream final : public Stream {
   void UpdateEvents();
   void ScheduleFlush();
   void Flush(SendWorker* worker);
-  // Returns whether another thread will send `vectors`, which are the front of `send_queue_`.
-  bool TryStartSendJob(std::span<const iovec> vectors, SendWorker* worker);
-  bool ShouldWaitForSendJob(const SendWorker* worker) const;
-  // Precedes any other send on the socket, and its closing. Returns false if a job has sent
-  // nothing. A later Flush repeats that send.
-  bool FinishSendJob();
+  // Precedes any other send on the socket, and its closing. A later Flush repeats a failed send.
+  void FinishSendJob();
   void Receive();
   void ReadSocket();
   // Brings the handler and the poller up to date with the state. It may destroy the stream.
@@ -118,7 +112,6 @@ class SocketStream final : public Stream {
   // It sends the front of `send_queue_`. The stream stays scheduled for a flush meanwhile.
   std::shared_ptr<SendJob> send_job_;
   size_t send_job_plaintext_size_ = 0;
-  TimePoint send_job_time_;
   std::optional<size_t> flush_index_;
   bool is_waiting_for_space_ = false;
   bool is_hang_up_probe_sent_ = false;

@@ -154,19 +154,6 @@ Status UringLoop::SetOffloading(bool is_enabled) {
   return {};
 }
 
-// A disabled pool keeps its threads, because joining a preempted one would stall the loop.
-Status UringLoop::SetParallelSending(bool is_enabled) {
-  if (is_enabled && !send_pool_) {
-    Result<std::unique_ptr<SendWorkerPool>> pool = SendWorkerPool::Start();
-    if (!pool) return std::unexpected(std::move(pool.error()));
-    send_pool_ = std::move(*pool);
-  }
-  socket_context_->send_pool = is_enabled ? send_pool_.get() : nullptr;
-  return {};
-}
-
-bool UringLoop::IsSendingInParallel() const { return socket_context_->send_pool != nullptr; }
-
 std::map<std::string, uint64_t> UringLoop::GetEventCounts() const {
   const std::scoped_lock lock(mutex_);
   return {event_counts_.begin(), event_counts_.end()};

@@ -27,7 +27,6 @@ class LoopGroup;
 class Poller;
 class Ring;
 class SendWorker;
-class SendWorkerPool;
 struct SocketContext;
 
 // A connected socket that belongs to no loop. It may move between threads.
@@ -107,10 +106,6 @@ class UringLoop final : public EventLoop {
   // small encrypted sends and of its unsynced disk writes. It costs CPU time, so it is only for a
   // loop whose load cannot be divided (journal/unsplit-store.md).
   Status SetOffloading(bool is_enabled);
-  // While this is enabled, a SendWorkerPool encrypts and sends the large queues. It needs idle
-  // cores (journal/parallel-sends.md).
-  Status SetParallelSending(bool is_enabled);
-  bool IsSendingInParallel() const;
 
   // For devices. The first call creates the ring, so a loop without devices locks no memory.
   Result<Ring*> GetRing();
@@ -140,8 +135,7 @@ class UringLoop final : public EventLoop {
 
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<SocketContext> socket_context_;
-  std::unique_ptr<SendWorker> send_worker_;    // Null unless offloading is enabled.
-  std::unique_ptr<SendWorkerPool> send_pool_;  // Null until parallel sending is first enabled.
+  std::unique_ptr<SendWorker> send_worker_;  // Null unless offloading is enabled.
   std::unique_ptr<Ring> ring_;
   std::unique_ptr<Watch> ring_watch_;
   PolledSourceSet polled_sources_;

@@ -86,6 +86,13 @@ ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plain
   return std::min<ssize_t>(result, 0);
 }
 
+ByteSpan Session::Seal(std::span<const iovec> plaintext) {
+  WALBD_CHECK(unsent_records_.empty());
+  const ByteSpan records = SealBatch(plaintext);
+  unsent_records_.assign(records.begin(), records.end());
+  return unsent_records_;
+}
+
 size_t Session::RecordSentBytes(size_t sent_size) {
   unsent_offset_ += sent_size;
   if (unsent_offset_ < unsent_records_.size()) return 0;
@@ -113,10 +120,10 @@ ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
   uint8_t* const begin = GetScratch();
   uint8_t* end = begin;
   if (is_key_update_requested_ || sender_.GetRecordCount() >= options_.records_per_key) {
-    is_key_update_requested_ = false;
     std::array<uint8_t, 5> message = {SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
     end = SealMessage(ContentType::kHandshake, message, end);
     sender_.UpdateKey();
+    is_key_update_requested_ = false;
   }
   const size_t max_content_size = options_.max_content_size;
   for (const iovec& vector : plaintext) batch_plaintext_size_ += vector.iov_len;
@@ -214,7 +221,7 @@ Status Session::HandleKeyUpdate(ByteSpan body) {
     return FailWithAlert(SSL_AD_ILLEGAL_PARAMETER, "a KeyUpdate has an invalid request_update");
   }
   receiver_.UpdateKey();
-  if (body[0] == SSL_KEY_UPDATE_REQUESTED) is_key_update_requested_ = true;
+  is_key_update_requested_ |= body[0] == SSL_KEY_UPDATE_REQUESTED;
   return {};
 }
 

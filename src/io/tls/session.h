@@ -3,7 +3,6 @@
 #include <sys/types.h>
 #include <sys/uio.h>
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -66,8 +65,15 @@ class Session {
   // Like a non-blocking sendmsg, with one system call. Plaintext counts as sent only when the whole
   // batch that it was encrypted in has been, so the next call must pass the same bytes again. Empty
   // `plaintext` sends one empty record, and requires that the socket's send buffer is empty.
-  // Another thread may call Receive and HasReceivedCloseNotify meanwhile.
   ssize_t Send(const FileDescriptor& socket, std::span<const iovec> plaintext);
+
+  // Whether the socket has not accepted all records of the last batch.
+  bool HasUnsentRecords() const { return !unsent_records_.empty(); }
+  // The parts of Send before and after its system call, which the caller makes. Seal requires that
+  // there are no unsent records. Its result is valid until RecordSentBytes, and only Receive may
+  // be called in between. RecordSentBytes returns the plaintext that now counts as sent.
+  ByteSpan Seal(std::span<const iovec> plaintext);
+  size_t RecordSentBytes(size_t sent_size);
 
   // Makes one recv, and appends the data of every complete record to `plaintext`, whose consumer
   // waits for `required_size` bytes. An error ends the connection.
@@ -85,8 +91,6 @@ class Session {
   uint8_t* SealMessage(ContentType type, std::span<uint8_t> message, uint8_t* output);
   // Encrypts a prefix of `plaintext` into this thread's scratch memory.
   ByteSpan SealBatch(std::span<const iovec> plaintext);
-  // Returns the plaintext that counts as sent once `sent_size` more bytes of the batch are.
-  size_t RecordSentBytes(size_t sent_size);
   // Consumes the complete records of `records`, and advances `output` past their data.
   Status OpenRecords(ByteSpan& records, uint8_t*& output);
   Status HandleHandshakeBytes(ByteSpan bytes);
@@ -97,7 +101,7 @@ class Session {
   RecordCipher sender_;
   RecordCipher receiver_;
   const SessionOptions options_{};
-  std::atomic<bool> is_key_update_requested_ = false;  // Set by Receive, and cleared by Send.
+  bool is_key_update_requested_ = false;
   bool has_received_close_notify_ = false;
   std::optional<uint8_t> closing_alert_ = kCloseNotify;  // Empty after the peer's error alert.
 

@@ -16,7 +16,6 @@
 #include "io/clock.h"
 #include "io/file_descriptor.h"
 #include "io/loop_assignment.h"
-#include "io/send_worker.h"
 #include "io/thread.h"
 
 namespace walbd {
@@ -126,31 +125,6 @@ TEST_F(LoopSchedulerTest, SpreadsUnderLoadAndContractsAfterwards) {
     ASSERT_TRUE(WaitForThreadCount(1));
   }
   for (const LoadedLoop& loaded : loops_) EXPECT_FALSE(loaded.has_overlapped);
-}
-
-TEST_F(LoopSchedulerTest, SaturatedLoopsSendInParallelOnlyWhileCoresAreIdle) {
-  if (CountUsableCores() < kLoopCount + SendWorkerPool::kWorkerCount) GTEST_SKIP();
-  const auto wait_for_parallel_sending = [this](bool is_expected) {
-    UringLoop& loop = *loops_.front().loop;
-    for (const TimePoint deadline = ReadClock() + 120s; ReadClock() < deadline;) {
-      std::promise<bool> promise;
-      std::future<bool> is_enabled = promise.get_future();
-      loop.Post([&loop, promise = std::move(promise)]() mutable {
-        promise.set_value(loop.IsSendingInParallel());
-      });
-      if (is_enabled.get() == is_expected) return true;
-      std::this_thread::sleep_for(1ms);
-    }
-    return false;
-  };
-  scheduler_->AllowParallelSending();
-  is_loaded_ = true;
-  for (const int idle_core_count : {64, -8, 64}) {
-    idle_core_count_ = idle_core_count;
-    ASSERT_TRUE(wait_for_parallel_sending(idle_core_count > 0));
-  }
-  is_loaded_ = false;
-  EXPECT_TRUE(wait_for_parallel_sending(false));
 }
 
 TEST_F(LoopSchedulerTest, SpreadsIdleLoopsOnRequestAndContractsAfterwards) {
