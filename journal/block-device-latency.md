@@ -50,7 +50,7 @@ writes, with random 4 KiB writes and reads beside them, all with Poisson arrival
 take 0.4 ms or more at the p99 on tmpfs. The driver has one worker for a device, and completes each request in `ksoftirqd`: the two take 0.8 cores a device at that rate. The worker slept 6,200 times a second on each
 device at 50,000 writes/s, counting all unbound kernel workers, and took 36 µs to wake. The cache flush itself does nothing on tmpfs, so its 74 to 108 µs are wakeups and queueing.
 
-**On the disk, walbd's journal write takes twice as long as fio's, and the cause was not found.** `disk-hosts-p99` has no rate at 1 ms there: the client's p99 was 3.2 ms at 2,000 writes/s, 3.2 and 4.3 ms at 8,000, and 11.6 ms at 15,000.
+**On the disk, walbd's journal write takes twice as long as fio's, and the cause was not found.** `disk-hosts-p99` has no rate at 1 ms there: the client's p99 was 3.2 ms at 2,000 writes/s, 3.2 to 11.3 ms between 5,000 and 10,000, and 11.6 ms at 15,000.
 The closed loop reached 28,000 writes/s for three replicas on the one disk. These are short steps, not the row's steady state.
 
 ## Options
