@@ -41,6 +41,9 @@ constexpr Duration kClusterIdRetryDelay = 200ms;
 constexpr Duration kDenialRetryDelay = 500ms;
 // All clients wait for this long if one volume has outstanding requests and no quorum.
 constexpr Duration kSaveTimeout = 1s;
+// A reload closes the connections that have not resumed since the previous one. The gateway serves
+// the others while it waits for those.
+constexpr Duration kResumptionTimeout = 20s;
 
 // Unused threads cost nothing, but each loop has its own connections to the stores.
 size_t GetDefaultThreadCount() {
@@ -165,6 +168,7 @@ class ThreadedGateway final : public Gateway {
   }
 
   Task<SavedGateway> SaveConnections() override {
+    co_await nbd_server_->WaitUntilResumed(kResumptionTimeout);
     if (vhost_user_server_) saved_.connections = vhost_user_server_->SaveDevices();
     StopAccepting();
     std::vector<std::vector<uint64_t>> volume_ids = router_->ListVolumeIdsByWorker();

@@ -104,6 +104,18 @@ def test_partial_request_and_unread_replies_are_kept(cluster, volume):
     assert client.read(MIB, 2 * BLOCK_SIZE) == content[:2 * BLOCK_SIZE]
 
 
+def test_reload_waits_for_the_connections_of_the_previous_one(cluster, volume):
+    client = RawNbdClient(connect_to_gateway(cluster), volume.name)
+    client.write(0, b"data")
+    cluster.pause(*NODES[1:])  # The connection cannot resume without a quorum.
+    reload_gateway(cluster)
+    send_reload_signal(cluster)
+    wait_for_log_count(cluster, "gateway0: restarting", 2)
+    cluster.resume(*NODES[1:])
+    wait_for_log_count(cluster, "is ready", 3)
+    assert client.read(0, 4) == b"data"
+
+
 def test_reloads_leak_no_file_descriptor(cluster, volume):
     client = RawNbdClient(connect_to_gateway(cluster), volume.name)
 

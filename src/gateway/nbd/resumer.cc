@@ -39,6 +39,13 @@ Task<> Resumer::WaitForSavedConnections(std::string export_name) {
   while (pending_volume_names_.contains(volume_name)) co_await resumption_finished_.Wait();
 }
 
+Task<> Resumer::WaitUntilResumed(Duration timeout) {
+  const TimePoint deadline = loop_.GetTime() + timeout;
+  while (!pending_volume_names_.empty() && loop_.GetTime() < deadline) {
+    co_await resumption_finished_.Wait(deadline - loop_.GetTime());
+  }
+}
+
 Task<> Resumer::RunResumption(SavedConnection saved) {
   const std::string volume_name = ParseVolumeName(saved.export_name);
   pending_volume_names_.insert(volume_name);

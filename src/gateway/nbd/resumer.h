@@ -24,6 +24,9 @@ class Resumer {
   // waits for that, because it may be the replacement of a saved one and must then close it.
   Task<> WaitForSavedConnections(std::string export_name);
 
+  // Resumes when no saved connection is pending, or after `timeout`.
+  Task<> WaitUntilResumed(Duration timeout);
+
  private:
   Task<> RunResumption(SavedConnection saved);
   Task<Status> OpenAndServe(SavedConnection& saved);

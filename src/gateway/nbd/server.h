@@ -31,6 +31,7 @@ class Server {
   Status Listen(const std::string& address);
   // See Resumer. It must precede the first iteration of the loop after Listen.
   void ResumeConnection(SavedConnection saved) { resumer_.ResumeConnection(std::move(saved)); }
+  Task<> WaitUntilResumed(Duration timeout) { return resumer_.WaitUntilResumed(timeout); }
 
  private:
   void Accept(bool requires_tls, std::unique_ptr<Stream> stream);
