@@ -104,6 +104,8 @@ def test_slow_write_is_logged_by_the_gateway_and_the_stores(new_cluster, disks, 
     volume = create_volume()
     load = volume.start_writes()
     load.wait_for_writes(MIB)
+    new_cluster.wait_until(lambda: volume.get_replica("node0")["state"] == "following",
+                           "node0 receives the writes")
     with disks["node0"].pause(), disks["node1"].pause():
         for name, pattern in (
                 ("gateway0", r"volume0: write of .* has waited .* entries await a quorum"),

@@ -34,6 +34,8 @@ def back_up_and_restore_etcd(cluster, volume, directory, is_resized):
     cluster.stop(*NODES)
     if is_resized:
         commit_resize(cluster, volume)
+        cluster.wait_until(lambda: "grown to" in cluster.read_log("gateway0"),
+                           "gateway0 has the resize")
     time.sleep(WATCH_DELAY_SECONDS)
     cluster.pause("gateway0")
     cluster.stop("etcd0")
