@@ -16,6 +16,8 @@ constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
 // bytes per extent, so a compaction then finds about 70 updates for each delta page.
 constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
 constexpr uint64_t kLogBytesPerFullCheckpointByte = 4;
+// A compaction is to end when the log has grown by this fraction of that limit.
+constexpr double kCompactionDeadlineFraction = 0.9;
 constexpr uint64_t kDiscardSize = kMiB;
 constexpr uint64_t kScrubReadSize = 256 * kKiB;  // It divides the size of the log.
 
@@ -241,16 +243,24 @@ uint64_t CheckpointLog::RequestFullCheckpoint() {
   return min_root_position_ = prepared_position_ + 1;
 }
 
+uint64_t CheckpointLog::GetMaxIncrementalSize() const {
+  return std::min(
+      std::max(kLogBytesPerFullCheckpointByte * full_checkpoint_size_, kMaxSmallLogSize),
+      superblock_.checkpoint_log_size / 8);
+}
+
+double CheckpointLog::GetDueCompactionFraction() const {
+  if (root_position_ < min_root_position_) return 1;  // A caller waits for the next root.
+  return static_cast<double>(GetIncrementalSize()) /
+         (kCompactionDeadlineFraction * static_cast<double>(GetMaxIncrementalSize()));
+}
+
 bool CheckpointLog::NeedsFullCheckpoint() const {
   if (CanStartRequestedCheckpoint() && prepared_position_ >= min_root_position_) return true;
-  const uint64_t max_size =
-      std::min(std::max(kLogBytesPerFullCheckpointByte * full_checkpoint_size_, kMaxSmallLogSize),
-               superblock_.checkpoint_log_size / 8);
   return full_checkpoint_position_ == root_position_ &&
-         prepared_position_ - full_checkpoint_position_ - full_checkpoint_size_ >
-             std::clamp(
-                 kLogBytesPerCompactionByte * (full_checkpoint_size_ + table_.GetCompactionSize()),
-                 kMinCompactedLogSize, max_size);
+         GetIncrementalSize() > std::clamp(kLogBytesPerCompactionByte *
+                                               (full_checkpoint_size_ + table_.GetCompactionSize()),
+                                           kMinCompactedLogSize, GetMaxIncrementalSize());
 }
 
 RecordBuilder& CheckpointLog::StartRecord(Checkpoint checkpoint) {
@@ -347,7 +357,8 @@ Task<> CheckpointLog::DiscardBefore(uint64_t full_checkpoint_position) {
 
 Task<> CheckpointLog::Compact(uint64_t full_checkpoint_position) {
   co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0,
-                          header_.GetFormatVersion() >= kFeatureFormatVersion);
+                          header_.GetFormatVersion() >= kFeatureFormatVersion,
+                          [this] { return GetDueCompactionFraction(); });
   co_await device_.Sync();
   co_await WaitUntilRepaired();  // The repair of the earlier root must not land on the new one.
   while (is_scrubbing_) co_await scrubbed_.Wait();

@@ -68,6 +68,13 @@ class CheckpointLog {
 
  private:
   bool HasPageVersions() const { return header_.GetFormatVersion() >= kIntegrityFormatVersion; }
+  // The size of the checkpoints after the newest full one, and its limit outside a compaction.
+  uint64_t GetIncrementalSize() const {
+    return prepared_position_ - full_checkpoint_position_ - full_checkpoint_size_;
+  }
+  uint64_t GetMaxIncrementalSize() const;
+  // The CompactionPacer::Schedule of the running compaction.
+  double GetDueCompactionFraction() const;
   Task<std::optional<uint64_t>> ReadRoot();
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
   Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, uint64_t position,

@@ -90,7 +90,8 @@ Task<bool> ChecksumTable::VerifyHomePageWrite(uint32_t extent, Buffer home_page)
 }
 
 Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
-  if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+  compaction_pacer_.CountGroup();
+  co_await compaction_pacer_.WaitForStep();
   const uint32_t first_extent = write.group_index * kGroupExtents;
   Group& group = GetGroup(first_extent);
   const Buffer old_page = co_await ReadDeltaPageForCompaction(write.group_index);
@@ -118,7 +119,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   if (write.version != 0) delta.SetVersion(write.version);
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
-    if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    co_await compaction_pacer_.WaitForStep();
     if (group.is_removed[extent - first_extent]) continue;
     Buffer old_home_page;
     if (write.version != 0) {
@@ -154,7 +155,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
 }
 
 Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
-  if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+  co_await compaction_pacer_.WaitForStep();
   Group& group = *groups_[write.group_index];
   group.is_writing = true;
   ++group.write_count;
@@ -196,8 +197,10 @@ bool ChecksumTable::RestorePendingVersions(std::span<const uint64_t> versions) {
   return true;
 }
 
-Task<> ChecksumTable::Compact(uint64_t& written_bytes, uint64_t version, bool may_omit_homes) {
+Task<> ChecksumTable::Compact(uint64_t& written_bytes, uint64_t version, bool may_omit_homes,
+                              CompactionPacer::Schedule schedule) {
   const Roaring group_indexes = dirty_groups_;
+  compaction_pacer_.Start(group_indexes.cardinality(), std::move(schedule));
   first_error_time_.reset();
   for (auto next = group_indexes.begin(); next != group_indexes.end();) {
     std::vector<GroupWrite> writes;

@@ -197,7 +197,7 @@ void ChecksumTable::CacheDeltaPage(uint32_t group_index, const Buffer& page) {
 }
 
 Task<> ChecksumTable::PreloadDeltaPage(uint32_t group_index) {
-  if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+  if (pacer_.CountWork(CompactionPacer::kWorkPerPage)) co_await pacer_.Yield();
   const Group& group = GetGroup(group_index * kGroupExtents);
   if (!group.delta_page.empty() || group.is_writing || !NeedsDeltaPage(group)) co_return;
   const uint32_t write_count = group.write_count;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "store/checksum_format.h"
+#include "store/compaction_pacer.h"
 #include "store/device_io.h"
 #include "store/work_pacer.h"
 
@@ -95,7 +96,8 @@ class ChecksumTable {
   // Writes out the updates so far, without a final sync, and adds the size to `written_bytes`.
   // The delta pages get `version`, which never decreases. It is 0 before kIntegrityFormatVersion.
   // `may_omit_homes` is that of DeltaPage::Merge.
-  Task<> Compact(uint64_t& written_bytes, uint64_t version, bool may_omit_homes = false);
+  Task<> Compact(uint64_t& written_bytes, uint64_t version, bool may_omit_homes = false,
+                 CompactionPacer::Schedule schedule = nullptr);
   // Returns the least version of each delta page after a Compact with at least `next_version`.
   // Trailing zeros are omitted.
   std::vector<uint64_t> ListVersions(uint64_t next_version) const;
@@ -111,7 +113,6 @@ class ChecksumTable {
 
   // Background work takes a small share of the device from the flusher.
   static constexpr size_t kMaxConcurrentGroups = 8;
-  static constexpr uint64_t kWorkPerPage = 64;
 
   struct Page {
     Checksums checksums{};
@@ -200,6 +201,7 @@ class ChecksumTable {
   uint64_t dirty_group_count_ = 0;
   uint64_t export_count_ = 0;  // The extents between StartExport and FinishExport.
   WorkPacer pacer_;
+  CompactionPacer compaction_pacer_{loop_, pacer_};
   Condition delta_page_written_;
   Callback<uint32_t> on_loss_ = [](uint32_t) {};
   // Since then, this compaction has had read errors while the device could read other blocks.
