@@ -7,8 +7,8 @@
 namespace walbd {
 namespace {
 
-constexpr uint32_t kExtentCount = 24;
-constexpr BlockRange kAllBlocks{0, kExtentCount* kExtentBlocks};
+constexpr uint32_t kVolumeExtentCount = 24;
+constexpr BlockRange kVolumeBlocks{0, kVolumeExtentCount* kExtentBlocks};
 constexpr uint32_t kPartialBlockCount = 700;  // Too few for a delta to adopt the extent.
 constexpr Duration kMaxNeighborLatency = 400ms;
 
@@ -16,7 +16,7 @@ constexpr Duration kMaxNeighborLatency = 400ms;
 class RoundWorkTest : public testing::Test {
  protected:
   void WriteEachExtent(uint32_t block_count, Tag first_tag) {
-    for (uint64_t first = 0; first < kAllBlocks.count; first += kExtentBlocks)
+    for (uint64_t first = 0; first < kVolumeBlocks.count; first += kExtentBlocks)
       harness_.Write({first, block_count}, first_tag + first);
   }
 
@@ -43,18 +43,18 @@ class RoundWorkTest : public testing::Test {
     return harness_.simulation.GetEventCount(std::string(name));
   }
 
-  SnapshotHarness harness_{kAllBlocks.count, {.device_size = kGiB}};
+  SnapshotHarness harness_{kVolumeBlocks.count, {.device_size = kGiB}};
 };
 
 TEST_F(RoundWorkTest, DiscardThatCopiesBlocksDoesNotHaltTheNeighbor) {
   WriteEachExtent(kPartialBlockCount, 10000);
-  const Tags expected_tags = harness_.Read(harness_.GetLog(), kAllBlocks);
+  const Tags expected_tags = harness_.Read(harness_.GetLog(), kVolumeBlocks);
   harness_.Mark(1);
   DelayReads(100us);
-  EXPECT_LT(MeasureNeighborLatency([&] { harness_.Commit(MakeZero(kAllBlocks)); }),
+  EXPECT_LT(MeasureNeighborLatency([&] { harness_.Commit(MakeZero(kVolumeBlocks)); }),
             kMaxNeighborLatency);
-  EXPECT_EQ(harness_.ReadSnapshot(1, kAllBlocks), expected_tags);
-  EXPECT_EQ(harness_.Read(harness_.GetLog(), kAllBlocks), Tags(kAllBlocks.count, kHoleTag));
+  EXPECT_EQ(harness_.ReadSnapshot(1, kVolumeBlocks), expected_tags);
+  EXPECT_EQ(harness_.Read(harness_.GetLog(), kVolumeBlocks), Tags(kVolumeBlocks.count, kHoleTag));
 }
 
 // A delta cannot adopt an extent that has an unflushed write.
@@ -64,19 +64,19 @@ TEST_F(RoundWorkTest, WritesAfterADiscardDoNotTurnItsAdoptionsIntoCopies) {
   harness_.Settle();
   DelayReads(100us);
   EXPECT_LT(MeasureNeighborLatency([&] {
-              harness_.Commit(MakeZero(kAllBlocks));
+              harness_.Commit(MakeZero(kVolumeBlocks));
               WriteEachExtent(1, 50000);
             }),
             kMaxNeighborLatency);
-  EXPECT_EQ(CountEvents("store.snapshot_extent_adopted"), kExtentCount);
-  EXPECT_EQ(harness_.ReadSnapshot(1, kAllBlocks), MakeTagRun(10000, kAllBlocks.count));
+  EXPECT_EQ(CountEvents("store.snapshot_extent_adopted"), kVolumeExtentCount);
+  EXPECT_EQ(harness_.ReadSnapshot(1, kVolumeBlocks), MakeTagRun(10000, kVolumeBlocks.count));
 }
 
 TEST_F(RoundWorkTest, InheritedEntriesDoNotWaitForAnUncommittedMarker) {
   WriteEachExtent(kPartialBlockCount, 10000);
   ReplicaLog& log = harness_.GetLog();
   harness_.Append(log, MakeSnapshotMarker(1, 1));
-  LogEntry discard = MakeZero(kAllBlocks);
+  LogEntry discard = MakeZero(kVolumeBlocks);
   AssignPosition(discard, log.GetLastPosition());
   EXPECT_FALSE(log.TryAdmit(discard));
   EXPECT_TRUE(log.TryAdmitInherited(discard));
@@ -107,21 +107,21 @@ class IndexLoadTest : public RoundWorkTest {
  protected:
   // Leaves a snapshot of holes and one block, whose delta has an index of about 95 pages.
   IndexLoadTest() {
-    harness_.Write({kAllBlocks.count - 1, 1}, 7);
-    expected_tags_ = harness_.Read(harness_.GetLog(), kAllBlocks);
+    harness_.Write({kVolumeBlocks.count - 1, 1}, 7);
+    expected_tags_ = harness_.Read(harness_.GetLog(), kVolumeBlocks);
     harness_.Mark(1);
     WriteEachExtent(kExtentBlocks - 1, 10000);
     harness_.Settle();
   }
 
-  void OverwriteBlocks() { harness_.Write({kAllBlocks.count - 8, 8}, 90000); }
+  void OverwriteBlocks() { harness_.Write({kVolumeBlocks.count - 8, 8}, 90000); }
 
   void ExpectMergedSnapshot() {
-    EXPECT_EQ(harness_.ReadSnapshot(1, kAllBlocks), expected_tags_);
+    EXPECT_EQ(harness_.ReadSnapshot(1, kVolumeBlocks), expected_tags_);
     harness_.simulation.RunFor(5s);
     EXPECT_EQ(CountEvents("store.snapshot_merged"), CountEvents("store.snapshot_index_skipped"));
     harness_.Restart();
-    EXPECT_EQ(harness_.ReadSnapshot(1, kAllBlocks), expected_tags_);
+    EXPECT_EQ(harness_.ReadSnapshot(1, kVolumeBlocks), expected_tags_);
   }
 
   // Only the index is read in large requests.
@@ -175,7 +175,7 @@ TEST_F(RoundWorkTest, SmallDiscardsLoadTheirChecksumPagesConcurrently) {
   harness_.Restart();
   DelayReads(100ms);
   EXPECT_LT(MeasureNeighborLatency([&] {
-              for (uint64_t first = 0; first < kAllBlocks.count; first += kExtentBlocks)
+              for (uint64_t first = 0; first < kVolumeBlocks.count; first += kExtentBlocks)
                 harness_.Commit(MakeZero({first, 1}));
             }),
             kMaxNeighborLatency);
