@@ -18,8 +18,6 @@ constexpr Duration kMaxFlushDelay = 100ms;
 constexpr uint64_t kMinRoundSize = 512 * kKiB;
 // Each replica in a round adds to the checkpoint, and costs about as much as two of its blocks.
 constexpr uint64_t kMinRoundSizePerReplica = 16 * kKiB;
-// A replica that preserves blocks also writes a page of its index, and a second checkpoint.
-constexpr size_t kReplicasPerChangedDelta = 7;
 constexpr int kFlushDelayPerCheckpointTime = 50;
 // Rounds are small next to the journal, so that the throttle's input moves in small steps.
 constexpr uint64_t kMinRoundsPerJournal = 32;
@@ -262,8 +260,7 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
        ++replica) {
     if (HasBlockRequests(**replica)) round.AddReplica(**replica);
   }
-  last_replica_count_ =
-      round.GetReplicaCount() + preserver.GetChangedReplicaCount() * kReplicasPerChangedDelta;
+  last_replica_count_ = round.GetReplicaCount();
   co_await round.Run();
   core_.shared->FinishRound();
   SetUtilization(core_.loop.GetTime(), 0);

@@ -62,7 +62,7 @@ class Flusher {
   Duration busy_time_{};  // Up to `utilization_time_`.
   TimePoint utilization_time_;
   double utilization_ = 0;
-  size_t last_replica_count_ = 0;  // Of the last round, weighted by their fixed cost.
+  size_t last_replica_count_ = 0;  // Of the last round.
   Checkpointer checkpointer_;
   Timer check_timer_;
   bool is_rewrite_due_ = false;

@@ -425,7 +425,7 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
   }
   std::optional<SnapshotCheckpoint> changes = co_await editor.Finish();
   if (!changes) co_return;
-  ++changed_replica_count_;
+  has_changes_ = true;
   has_new_reservation_ |= !changes->removed_keys.empty() || changes->last_marker != initial_marker;
   replica.base.changes.snapshots = std::move(changes);
   // A replica that the round creates has no blocks yet. The round's checkpoint lists it.
@@ -436,8 +436,8 @@ Task<> SnapshotPreserver::RunStep(ReplicaStep step) {
 Task<Roaring> SnapshotPreserver::Run() {
   const IndexedTask run_step = [this](size_t index) { return RunStep(replicas_[index]); };
   co_await RunConcurrently(core_.loop, replicas_.size(), kMaxConcurrentReplicas, run_step);
-  if (changed_replica_count_ > 0 || !result_.callbacks.empty()) {
-    result_.needs_sync = changed_replica_count_ > 0;
+  if (has_changes_ || !result_.callbacks.empty()) {
+    result_.needs_sync = has_changes_;
     co_await checkpointer_.Add(std::move(result_));
     co_await checkpointer_.WaitUntilIdle();
   }

@@ -28,8 +28,6 @@ class SnapshotPreserver {
   // The round's batches have the log of `replica` up to `last_seq`, which is 0 if they have none of
   // it. The last call with a batch counts. `replica.snapshots` is set.
   void AddReplica(ReplicaRecord& replica, uint64_t last_seq);
-  // The replicas whose deltas Run has changed.
-  size_t GetChangedReplicaCount() const { return changed_replica_count_; }
   bool IsEmpty() const { return replicas_.empty(); }
 
   // Resumes when the checkpoint is durable. Returns extents for the round to free, because only the
@@ -48,7 +46,7 @@ class SnapshotPreserver {
   Checkpointer& checkpointer_;
   std::vector<ReplicaStep> replicas_;
   absl::flat_hash_map<const ReplicaRecord*, size_t> replica_indexes_;
-  size_t changed_replica_count_ = 0;
+  bool has_changes_ = false;
   bool has_new_reservation_ = false;
   RoundResult result_;
   Roaring unmapped_extents_;  // Deltas have adopted them, and have their checksums.
