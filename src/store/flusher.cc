@@ -238,7 +238,6 @@ uint64_t Flusher::UpdateWindow(uint32_t flusher_count) {
 
 Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   SetUtilization(start_time, 1);
-  core_.flush_pacer.StartRound();
   const uint32_t flusher_count = core_.shared->StartRound();
   FlushRound round(
       core_, checkpointer_, [this, flusher_count] { return UpdateWindow(flusher_count); },

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 
 #include "io/event_loop.h"
 #include "protocol/status.h"
@@ -26,13 +25,6 @@ class WorkPacer {
     return step_units_ >= max_step_units_;
   }
 
-  // Until the next call, a step grows only as far as the work has fallen behind since this one. A
-  // round that keeps up then leaves most of the thread to requests (journal/compaction-pacing.md).
-  void StartRound() {
-    round_start_ = {loop_.GetTime(), statistics_.appended_blocks};
-    max_step_units_ = kMinStepUnits;
-  }
-
   Task<> Yield() {
     const uint64_t appended_count = statistics_.appended_blocks;
     const uint64_t step_index = step_index_;
@@ -43,24 +35,11 @@ class WorkPacer {
     const uint64_t extra_units =
         std::max<uint64_t>(kUnitsPerAppendedBlock * (statistics_.appended_blocks - appended_count),
                            (loop_.GetTime() - yield_time) / kIterationTimePerUnit);
-    max_step_units_ =
-        std::min(kMinStepUnits + std::min(extra_units, GetMaxExtraUnits()), kMaxStepUnits);
+    max_step_units_ = std::min(kMinStepUnits + extra_units, kMaxStepUnits);
     step_units_ = 0;
   }
 
  private:
-  struct RoundStart {
-    TimePoint time;
-    uint64_t appended_count = 0;
-  };
-
-  uint64_t GetMaxExtraUnits() const {
-    if (!round_start_) return kMaxStepUnits;
-    return std::max<uint64_t>(statistics_.appended_blocks - round_start_->appended_count,
-                              (loop_.GetTime() - round_start_->time) / kRoundTimePerUnit);
-  }
-
-  static constexpr Duration kRoundTimePerUnit = 50us;
   static constexpr uint64_t kMinStepUnits = 128;
   static constexpr Duration kIterationTimePerUnit = 1us;
   static constexpr uint64_t kUnitsPerAppendedBlock = 32;
@@ -68,7 +47,6 @@ class WorkPacer {
 
   EventLoop& loop_;
   const StoreStatistics& statistics_;
-  std::optional<RoundStart> round_start_;
   uint64_t step_index_ = 0;
   uint64_t step_units_ = 0;
   uint64_t max_step_units_ = kMinStepUnits;
