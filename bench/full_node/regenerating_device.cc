@@ -10,7 +10,6 @@
 #include <cstring>
 #include <filesystem>
 #include <utility>
-#include <vector>
 
 #include "block_table.h"
 #include "filler.h"
@@ -28,10 +27,7 @@ class RegeneratingDevice final : public Device {
  public:
   RegeneratingDevice(EventLoop& loop, std::unique_ptr<Device> file,
                      std::shared_ptr<BlockTable> table)
-      : file_(std::move(file)),
-        table_(std::move(table)),
-        completions_(loop),
-        write_timer_(loop, [this] { CompleteWrites(); }) {}
+      : file_(std::move(file)), table_(std::move(table)), completions_(loop) {}
 
   uint64_t GetSize() const override { return file_->GetSize(); }
   uint64_t GetPhysicalSectorSize() const override { return file_->GetPhysicalSectorSize(); }
@@ -56,9 +52,8 @@ class RegeneratingDevice final : public Device {
   void Write(uint64_t offset, BufferList data, Durability durability,
              Callback<Status> done) override {
     if (IsBlock(offset)) {
-      if (header_.holds_block_writes != 0) return;
-      writes_.emplace_back(std::move(done), StoreBlocks(offset, data));
-      if (!write_timer_.IsPending()) write_timer_.Start(Duration::zero());
+      if (header_.holds_block_writes == 0)
+        completions_.Push(std::move(done), StoreBlocks(offset, data));
       return;
     }
     if (IsHomePage(offset)) {
@@ -86,13 +81,6 @@ class RegeneratingDevice final : public Device {
   }
 
  private:
-  // Like a drive, the device completes no block write in the loop iteration that submits it. The
-  // flusher's window would otherwise not limit the writes of an iteration.
-  void CompleteWrites() {
-    for (auto& [done, status] : std::exchange(writes_, {}))
-      completions_.Push(std::move(done), std::move(status));
-  }
-
   bool IsBlock(uint64_t offset) const {
     return offset >= superblock_.GetExtentOffset(0) &&
            offset < superblock_.GetExtentOffset(superblock_.GetDataExtentCount());
@@ -138,8 +126,6 @@ class RegeneratingDevice final : public Device {
   const ExtentChecksums filler_checksums_ = ComputeFillerChecksums(generator_, superblock_.salt);
   uint64_t read_count_ = 0;
   CompletionQueue completions_;
-  std::vector<std::pair<Callback<Status>, Status>> writes_;
-  Timer write_timer_;
 };
 
 }  // namespace
