@@ -23,7 +23,7 @@ class CompactionPacer {
   void Start(uint64_t group_count, Schedule schedule) {
     group_count_ = group_count;
     started_group_count_ = 0;
-    schedule_ = std::move(schedule);
+    schedule_ = group_count > kMaxUnpacedGroupCount ? std::move(schedule) : Schedule();
   }
   void CountGroup() { ++started_group_count_; }
 
@@ -41,7 +41,9 @@ class CompactionPacer {
   static constexpr uint64_t kWorkPerPage = 64;
 
  private:
-  // A step takes 5 to 20 us of the thread.
+  // A compaction of this many groups ends before a backlog can build up.
+  static constexpr uint64_t kMaxUnpacedGroupCount = 32;
+  // A step takes in the order of 10 us of the thread.
   static constexpr Duration kStepInterval = 250us;
 
   EventLoop& loop_;
