@@ -13,7 +13,7 @@ days later.
 | Move them to space reserved for the replica | Built |
 
 A replica accepts at most 2,048 uncommitted blocks, so the reserve is bounded. The flusher waits 300 ms
-for a commit mark, or less if half the journal is waiting or a flush, copy or deletion is. Then it writes
+for a commit mark, [2 s if its backlog is small](saturated-fleet.md), or less if half the journal is waiting or a flush, copy or deletion is. Then it writes
 the payloads to extents of the block region and lists the entries in the checkpoint. They stay in RAM and
 remain part of the log.
 

@@ -26,8 +26,12 @@ constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 // more than a small round meanwhile, and would be throttled beside an idle device.
 constexpr uint64_t kMinRoundsPerJournalWhenSaturated = 8;
 constexpr Duration kSaturatedQueueingDelay = 1ms;
-// How long an unstable entry may hold up the flusher while the journal has space.
-constexpr Duration kSpillDelay = 300ms;
+// How long an unstable entry may hold up the flusher while the journal has space. The longer delay
+// applies to a small backlog: an overloaded cluster's commit marks are late, and spills would add
+// to its load (journal/saturated-fleet.md).
+constexpr Duration kMinSpillDelay = 300ms;
+constexpr Duration kMaxSpillDelay = 2s;
+constexpr uint64_t kMaxSmallBacklogSize = 32 * kMiB;
 constexpr Duration kDrainPollInterval = 1ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
 // The pending checkpoints and the next full checkpoint share half of the checkpoint log.
@@ -59,6 +63,13 @@ bool HasUnstableEntry(const Batch& batch) {
   return std::ranges::any_of(batch.touches, [](const Batch::Touch& touch) {
     return std::min(touch.last_seq, touch.replica->GetLastSeq()) > touch.replica->stable_seq;
   });
+}
+
+// `backlog_size` is the size of the journal from the unstable entry's batch on.
+Duration ComputeSpillDelay(uint64_t backlog_size, uint64_t journal_size) {
+  if (backlog_size > journal_size / 2) return Duration::zero();
+  const bool is_small = backlog_size < std::min(journal_size / 4, kMaxSmallBacklogSize);
+  return is_small ? kMaxSpillDelay : kMinSpillDelay;
 }
 
 }  // namespace
@@ -179,8 +190,9 @@ void Flusher::StartRoundIfDue() {
     const uint64_t journal_size = core_.superblock.journal_size;
     const Duration age = now - batch->submit_time;
     const bool is_unstable = HasUnstableEntry(*batch);
-    may_spill |= is_unstable && (age >= kSpillDelay ||
-                                 core_.journal.GetHead() - batch->position > journal_size / 2);
+    const Duration spill_delay =
+        ComputeSpillDelay(core_.journal.GetHead() - batch->position, journal_size);
+    may_spill |= is_unstable && age >= spill_delay;
     const uint64_t size = core_.journal.GetDurablePosition() - batch->position;
     const bool is_large =
         size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
@@ -189,7 +201,7 @@ void Flusher::StartRoundIfDue() {
          age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
     is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
     if (!is_due)
-      check_timer_.StartOrKeepEarlier((age < kMaxFlushDelay ? kMaxFlushDelay : kSpillDelay) - age);
+      check_timer_.StartOrKeepEarlier((age < kMaxFlushDelay ? kMaxFlushDelay : spill_delay) - age);
   }
   const TimePoint start_time = std::exchange(stall_start_time_, std::nullopt).value_or(now);
   if (!is_due) return;

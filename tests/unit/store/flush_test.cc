@@ -257,6 +257,25 @@ TEST(FlushTest, S11UncommittedTailSurvivesTenWrapsWithoutStallingOthers) {
   EXPECT_EQ(harness.store->GetStatistics().spilled_bytes, 0U);
 }
 
+TEST(FlushTest, SmallBacklogWaitsLongerForALateCommitMarkThanALargeOne) {
+  StoreHarness harness;
+  harness.disk.GetOptions().long_delay_probability = 0;
+  ReplicaLog& log = harness.CreateReplica(1, 4096);
+  const auto get_spilled_bytes = [&] { return harness.store->GetStatistics().spilled_bytes; };
+  harness.Append(log, MakeWrite({0, 1}, 1));
+  harness.simulation.RunFor(1s);
+  EXPECT_EQ(get_spilled_bytes(), 0U);
+  harness.simulation.RunFor(2s);
+  EXPECT_EQ(get_spilled_bytes(), kBlockSize);
+
+  const uint64_t block_count = harness.superblock.journal_size / 4 / kBlockSize;
+  for (uint64_t block = 0; block <= block_count; block += kMaxEntryBlocks) {
+    harness.Append(log, MakeWrite({block, kMaxEntryBlocks}, block + 2));
+  }
+  harness.simulation.RunFor(1s);
+  EXPECT_GT(get_spilled_bytes(), kBlockSize);
+}
+
 TEST(FlushTest, TruncationDoesNotBecomeDurableBeforeEarlierMutations) {
   StoreHarness harness;
   ReplicaLog& log = harness.CreateReplica(1, 16);
