@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace walbd {
+namespace {
+
+// The longest wait of a report that no request waits for.
+constexpr Duration kMaxProgressDelay = 1s;
+
+}  // namespace
 
 Follower::Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
                    const FollowRequest& request)
@@ -92,6 +98,16 @@ bool Follower::IsCurrent() const {
          (is_streaming_ || last_position.seq >= core_.known_commit_seq);
 }
 
+// A higher stable seq only lets the peers release entries, so it waits for the next acknowledgement
+// (journal/commit-marks.md). The start of an epoch and a resync may depend on the commit seq.
+void Follower::OnDurable() {
+  const bool is_awaited = core_.log.GetDurableSeq() != last_report_.durable_seq ||
+                          core_.log.GetStableSeq() <= core_.last_resent_seq ||
+                          core_.IsResyncing() || last_report_.is_resyncing;
+  if (is_awaited) return ScheduleProgress();
+  delayed_progress_timer_.StartOrKeepEarlier(kMaxProgressDelay);
+}
+
 void Follower::SendProgress() {
   if (timed_seq_ != 0 && timed_seq_ <= core_.log.GetDurableSeq()) {
     timed_seq_ = 0;
@@ -101,23 +117,23 @@ void Follower::SendProgress() {
                                  core_.known_commit_seq)) {
     core_.context.GetBackground().ReportStarvedReplica();
   }
-  has_reported_low_space_ = core_.log.IsLowOnSpace();
+  delayed_progress_timer_.Stop();
   // The writer's requests may wait for the end of the fault, which no append then reports.
-  constexpr Duration kWriteOnlyReportInterval = 1s;
   const bool is_write_only = core_.context.GetStore().IsDeviceWriteOnly();
-  if (is_write_only) write_only_timer_.StartOrKeepEarlier(kWriteOnlyReportInterval);
-  writer_.Send(
-      Progress{.durable_seq = core_.log.GetDurableSeq(),
-               .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
-               .commit_seq = core_.log.GetCommitSeq(),
-               .confirmation_round = confirmation_round_,
-               .window_blocks = core_.log.GetWindowBlocks(),
-               .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
-               .has_small_requests = core_.log.HasSmallRequests(),
-               .is_resyncing = core_.IsResyncing(),
-               .has_starved_replica = core_.context.GetBackground().HasStarvedReplica(),
-               .is_low_on_space = has_reported_low_space_,
-               .is_write_only = is_write_only});
+  if (is_write_only) delayed_progress_timer_.Start(kMaxProgressDelay);
+  last_report_ = {
+      .durable_seq = core_.log.GetDurableSeq(),
+      .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
+      .commit_seq = core_.log.GetCommitSeq(),
+      .confirmation_round = confirmation_round_,
+      .window_blocks = core_.log.GetWindowBlocks(),
+      .flusher_load_percent = core_.log.SampleFlusherLoadPercent(),
+      .has_small_requests = core_.log.HasSmallRequests(),
+      .is_resyncing = core_.IsResyncing(),
+      .has_starved_replica = core_.context.GetBackground().HasStarvedReplica(),
+      .is_low_on_space = core_.log.IsLowOnSpace(),
+      .is_write_only = is_write_only};
+  writer_.Send(last_report_);
 }
 
 }  // namespace walbd

@@ -32,8 +32,10 @@ class Follower {
   void AppendAdmittedEntries() { queue_.AppendAdmittedEntries(); }
   // Reports the log's state at the end of this loop iteration.
   void ScheduleProgress() { progress_timer_.Defer(); }
+  // Like ScheduleProgress, unless the report would hold nothing that the writer waits for.
+  void OnDurable();
   void ReportSpaceChange() {
-    if (core_.log.IsLowOnSpace() != has_reported_low_space_) ScheduleProgress();
+    if (core_.log.IsLowOnSpace() != last_report_.is_low_on_space) ScheduleProgress();
   }
 
   // False while it has yet to reach the entries that the writer sends.
@@ -52,12 +54,12 @@ class Follower {
   uint64_t released_seq_ = 0;
   uint64_t confirmation_round_ = 0;
   bool is_streaming_ = false;
-  bool has_reported_low_space_ = false;
+  Progress last_report_;
   // One entry at a time is timed until it is acknowledged. The seq is 0 if none is.
   uint64_t timed_seq_ = 0;
   TimePoint timed_arrival_time_;
   Timer progress_timer_;
-  Timer write_only_timer_{core_.loop, [this] { ScheduleProgress(); }};
+  Timer delayed_progress_timer_{core_.loop, [this] { ScheduleProgress(); }};
 };
 
 }  // namespace walbd

@@ -174,7 +174,7 @@ void Replica::OnFollow(const ReplyAddress& writer, const FollowRequest& request)
 void Replica::OnDurable() {
   core_.changed.NotifyAll();
   if (!follower_) return;
-  follower_->ScheduleProgress();
+  follower_->OnDurable();
   // The writer has won this epoch with a verified quorum, so its start follows every commit.
   if (core_.metadata.is_unverified && !core_.IsResyncing() &&
       core_.log.GetLastPosition().epoch == core_.metadata.promised_epoch) {
