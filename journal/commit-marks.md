@@ -27,3 +27,11 @@ well below the 300 ms after which the entry would be spilled. A longer delay wou
 whose rate is too low to matter.
 
 The idle delay [has since risen](gateway-write-path.md#quiet-volumes), because a fleet has many such volumes.
+
+An overloaded cluster [adds its queueing delay](saturated-fleet.md) to both delays.
+
+## The reply to a mark
+
+A store used to send `Progress` whenever a commit record became durable. The writer needs that report only to release entries, so it now waits for the next acknowledgement,
+for at most 1 s. It leaves at once during the start of an epoch and a resync. The format is unchanged, and a writer of release 0.4 only releases later.
+[Its measurements](saturated-fleet.md#below-saturation) are with those of the saturated fleet.

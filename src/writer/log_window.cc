@@ -9,12 +9,14 @@
 
 namespace walbd {
 
-void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch) {
+void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch,
+                     std::optional<TimePoint> push_time) {
   Slot& slot = slots_.emplace_back();
   slot.cost_before = total_cost_;
   total_cost_ += entry.GetCost();
   slot.request.entry = std::move(entry);
   slot.done = std::move(done);
+  slot.push_time = push_time;
   slot.is_patch = is_patch;
 }
 

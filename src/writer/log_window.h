@@ -39,6 +39,8 @@ class LogWindow {
   AppendRequest& GetRequest(uint64_t seq) { return GetSlot(seq).request; }
   // The first requires an entry that is not completed, and the second one that is.
   TimePoint GetNumberingTime(uint64_t seq) { return GetSlot(seq).time; }
+  // The `push_time` of an entry that has not completed. Without one, its numbering time.
+  TimePoint GetPushTime(uint64_t seq) { return GetSlot(seq).push_time.value_or(GetSlot(seq).time); }
   TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).time; }
   // The recent mean time from the numbering of an entry to its completion.
   Duration GetCommitLatency() const { return commit_latency_; }
@@ -55,7 +57,8 @@ class LogWindow {
 
   // Queues an unnumbered write or zero entry. `done` may be empty. An entry `is_patch` if it writes
   // a whole block for a client's write of a part of it.
-  void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
+  void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false,
+            std::optional<TimePoint> push_time = std::nullopt);
   // Returns the index of the first unnumbered entry that `is_ready` and may pass those before it.
   // An entry passes neither one that it overlaps, nor an entry without `done` directly before it,
   // which its own `done` completes too.
@@ -99,6 +102,7 @@ class LogWindow {
     Callback<Status> done;
     uint64_t cost_before = 0;  // Of all entries that were pushed earlier.
     TimePoint time;            // When it was numbered, and later when it completed.
+    std::optional<TimePoint> push_time;
     bool is_patch = false;
     bool is_internal = false;
   };

@@ -47,12 +47,14 @@ BufferList ExpandHoles(BlockData& data) {
 }  // namespace
 
 ReadDispatcher::ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                               const LogMarks& marks, ThirdCopyDelay& third_copy_delay)
+                               const LogMarks& marks, ThirdCopyDelay& third_copy_delay,
+                               SendBatcher& batcher)
     : loop_(loop),
       layout_(layout),
       members_(members),
       marks_(marks),
       third_copy_delay_(third_copy_delay),
+      batcher_(batcher),
       dispatch_timer_(loop, [this] { Dispatch(); }),
       hedge_timer_(loop, [this] { Hedge(); }) {}
 
@@ -123,6 +125,8 @@ void ReadDispatcher::Dispatch() {
   if (!HasRoomFor(*position->second)) return;
   MemberSession* reader = SelectMember(marks_.commit_seq, 0);
   if (reader == nullptr) return;  // OnProgress tries again.
+  const uint64_t later_read_count = next_id_ - first_unsent_id_ - 1;
+  if (!batcher_.TryAdmitReads(sent_cost_ + position->second->GetCost() + later_read_count)) return;
   ++confirmation_round_;
   const TimePoint now = loop_.GetTime();
   const Duration hedge_delay = GetHedgeDelay();
@@ -250,7 +254,9 @@ void ReadDispatcher::Complete(ReadMap::iterator position) {
   const std::unique_ptr<Read> completed = std::move(position->second);
   reads_.erase(position);
   Read& read = *completed;
-  mean_latency_ += (loop_.GetTime() - read.attempt.start_time - mean_latency_) / 64;
+  const Duration latency = loop_.GetTime() - read.attempt.start_time;
+  mean_latency_ += (latency - mean_latency_) / 64;
+  batcher_.RecordReadLatency(latency);
   sent_cost_ -= read.GetCost();
   --unconfirmed_count_;
   if (read.attempt.data) {
@@ -347,7 +353,6 @@ void ReadDispatcher::Hedge() {
     Read& read = *pending;
     Read::Attempt& attempt = read.attempt;
     if (attempt.hedge_time <= now) {
-      is_any_late = true;
       for (const auto& member : members_) {
         MemberLoad& load = loads_[member->GetIndex()];
         const bool owes_confirmation =
@@ -357,7 +362,11 @@ void ReadDispatcher::Hedge() {
           load.avoided_until = now + kAvoidancePeriod;
         }
       }
-      if (!read.HasAnswer() && AdmitHedge(read)) Retry(read_id, read);
+      // A read that only waits in a queue gains nothing from further confirmations.
+      if (read.HasAnswer() || AdmitHedge(read)) {
+        is_any_late = true;
+        if (!read.HasAnswer()) Retry(read_id, read);
+      }
       // Without a quorum, the answer waits for its confirmation indefinitely.
       if (attempt.data && *attempt.data) std::ranges::for_each(**attempt.data, &Buffer::Compact);
       attempt.hedge_time =

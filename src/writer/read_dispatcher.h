@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "writer/bulk_window.h"
 #include "writer/member_session.h"
+#include "writer/send_batcher.h"
 #include "writer/third_copy_delay.h"
 
 namespace walbd {
@@ -22,7 +23,7 @@ namespace walbd {
 class ReadDispatcher {
  public:
   ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                 const LogMarks& marks, ThirdCopyDelay& third_copy_delay);
+                 const LogMarks& marks, ThirdCopyDelay& third_copy_delay, SendBatcher& batcher);
 
   // The size into which a larger read is split.
   uint32_t GetPieceBlocks() const { return bulk_window_.GetPieceBlocks(kMaxReadBlocks); }
@@ -34,6 +35,8 @@ class ReadDispatcher {
 
   // Reads are sent only while enabled. Disabling takes back the reads in flight, to be sent again.
   void SetEnabled(bool is_enabled);
+  // Offers the unsent reads to the SendBatcher in this iteration of the loop.
+  void ScheduleDispatch();
 
   void OnReply(MemberSession& member, Message& reply);
   void OnProgress(const MemberSession& member);
@@ -94,7 +97,6 @@ class ReadDispatcher {
   void AcceptData(Read& read, const MemberSession& member, BlockData& data);
   bool IsConfirmed(const Read& read) const;
   void Complete(ReadMap::iterator position);
-  void ScheduleDispatch();
   void RecordServiceTime(const Read::Attempt& attempt, const MemberSession& member);
   // Whether `read` may just be waiting in a queue that is as long as those of the other members.
   bool IsWithinServiceTime(const Read& read) const;
@@ -108,6 +110,7 @@ class ReadDispatcher {
   MemberSessions& members_;
   const LogMarks& marks_;
   ThirdCopyDelay& third_copy_delay_;
+  SendBatcher& batcher_;
   BulkWindow bulk_window_{loop_, members_, [this] { Dispatch(); }};
   bool is_enabled_ = false;
   ReadMap reads_;

@@ -40,7 +40,7 @@ Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
       layout_(options_.layout),
       commit_window_(kMaxUncommittedBlocks),
       third_copy_delay_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
-      reads_(loop_, layout_, members_, marks_, third_copy_delay_),
+      reads_(loop_, layout_, members_, marks_, third_copy_delay_, batcher_),
       ownership_(loop_, layout_, members_, options_),
       attacher_(loop_,
                 {.mode = options_.mode,
@@ -281,6 +281,9 @@ void Replicator::AdvanceCommit() {
     }
   }
   witness_.OnCommit();
+  batcher_.RecordCommit(loop_.GetTime() - window_.GetNumberingTime(quorum_seq),
+                        window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) +
+                            window_.GetUnnumberedCost());
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
     if (options_.on_epoch_committed) options_.on_epoch_committed();
@@ -434,8 +437,13 @@ bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
 }
 
 void Replicator::NumberEntries() {
-  if (window_.CountUnnumbered() == 0) return;
+  if (window_.CountUnnumbered() == 0 ||
+      !batcher_.TryAdmitWrites(window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()),
+                               window_.GetUnnumberedCost())) {
+    return;
+  }
   const TimePoint now = loop_.GetTime();
+  pacer_.SetBatchInterval(batcher_.GetWriteDelay());
   if (pacer_.IsPhaseOver(now)) StartPacingPhase(now);
   for (const auto& member : members_) {
     if (IsLagging(*member, now)) pacer_.RecordLag(member->IsNearlyEqual(), now);
@@ -512,11 +520,15 @@ void Replicator::SendCatchUp(MemberSession& member) {
 void Replicator::SendStaleMarks() {
   const bool is_idle =
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
+  // An overload delays the next batch, and for an idle volume it has delayed the last commit.
+  const Duration overload_delay =
+      std::min(batcher_.GetWriteDelay(), is_idle ? window_.GetCommitLatency() : Duration::max());
   for (const auto& member : members_) {
     if (!member->HasStaleMarks(marks_) || third_copy_delay_.IsDeferred(*member)) continue;
     const Duration idle_delay =
         member->GetSentCommitSeq() == marks_.commit_seq ? kReleaseMarkDelay : kIdleMarksDelay;
-    const TimePoint limit = loop_.GetTime() - (is_idle ? idle_delay : kBusyMarksDelay);
+    const TimePoint limit =
+        loop_.GetTime() - overload_delay - (is_idle ? idle_delay : kBusyMarksDelay);
     if (member->GetMarksTime() <= limit) {
       member->SendMarks(marks_);
     } else {

@@ -15,6 +15,7 @@
 #include "writer/member_session.h"
 #include "writer/ownership_proposer.h"
 #include "writer/read_dispatcher.h"
+#include "writer/send_batcher.h"
 #include "writer/sequential_write_tracker.h"
 #include "writer/space_gate.h"
 #include "writer/third_copy_delay.h"
@@ -56,7 +57,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void Append(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false) {
     if (watch_) watch_->RecordWrite(entry.blocks);
     if (sequential_writes_) sequential_writes_->RecordAppend(entry);
-    window_.Push(std::move(entry), std::move(done), is_patch);
+    window_.Push(std::move(entry), std::move(done), is_patch, loop_.GetTime());
     send_timer_.Defer();
   }
   // Until EndWatch, records the entries for `blocks` that a read which starts now may miss.
@@ -134,6 +135,10 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   SpaceGate space_gate_{loop_, layout_, members_, window_, [this] { OnSendTimer(); }};
   WitnessKeeper witness_{client_, members_};
   ThirdCopyDelay third_copy_delay_;
+  SendBatcher batcher_{loop_, [this] {
+                         send_timer_.Defer();
+                         reads_.ScheduleDispatch();
+                       }};
   ReadDispatcher reads_;
   OwnershipProposer ownership_;
   Attacher attacher_;

@@ -42,7 +42,8 @@ bool WritePacer::StartPhase(const CommitTotals& totals, uint8_t flusher_load_per
   is_probing_ = is_probe;
   has_lagged_ = false;
   phase_end_time_ = now + (is_probe ? kProbeDuration : kLoadPeriod) - period_time;
-  next_admission_time_ = next_turn_time_ = now;
+  next_admission_time_ = next_turn_time_ =
+      std::clamp(next_admission_time_, now - batch_interval_, now + batch_interval_);
   return !is_probe;
 }
 
@@ -115,9 +116,10 @@ Duration WritePacer::TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, Tim
                        : unpaced_rate * kPacedRateShare;
   }
   const std::chrono::duration<double> entry_time(static_cast<double>(cost_blocks) / rate);
-  next_admission_time_ = std::max(next_admission_time_, now - kPacingBurstTime) +
+  next_admission_time_ = std::max(next_admission_time_, now - kPacingBurstTime - batch_interval_) +
                          std::chrono::duration_cast<Duration>(entry_time);
-  const double turn_seconds = std::min(ToSeconds(kMaxPacingTurnTime), kMaxPacingTurnBlocks / rate);
+  const double turn_seconds =
+      std::min(ToSeconds(kMaxPacingTurnTime + batch_interval_), kMaxPacingTurnBlocks / rate);
   if (waiting_blocks <= cost_blocks || ToSeconds(next_admission_time_ - now) >= turn_seconds)
     next_turn_time_ = next_admission_time_;
   return {};

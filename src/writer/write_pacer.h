@@ -46,6 +46,8 @@ class WritePacer {
   // Admits an entry of `cost_blocks` and returns zero, or returns how long the entry must wait.
   // `waiting_blocks` is the cost that only the pacer delays, this entry included.
   Duration TryAdmit(uint64_t cost_blocks, uint64_t waiting_blocks, TimePoint now);
+  // Entries are offered only about this often. Admissions may be that far from the rate either way.
+  void SetBatchInterval(Duration interval) { batch_interval_ = interval; }
 
  private:
   static constexpr Duration kRefillDuration = 5 * kLoadPeriod;
@@ -71,6 +73,7 @@ class WritePacer {
   double LimitToFlushRate(double rate) const;
   double GetUnpacedRate() const { return LimitToFlushRate(GetProbedRate()); }
 
+  Duration batch_interval_{};
   Checkpoint cycle_start_;
   Checkpoint phase_start_;
   bool is_probing_ = false;

@@ -10,6 +10,7 @@
 #include "controller/settings_update.h"
 #include "protocol/validation.h"
 #include "replica/confined_links.h"
+#include "tests/sim/scenarios/recorded_exchange.h"
 #include "tests/sim/scenarios/scenario.h"
 #include "tests/sim/scenarios/warning_log.h"
 
@@ -23,28 +24,6 @@ using testing::IsEmpty;
 constexpr size_t kOwn = 0;  // Volume indexes.
 constexpr size_t kOther = 1;
 constexpr uint64_t kEpoch = 100;
-
-// One exchange, which keeps what the store sends.
-struct RecordedExchange final : Exchange::Handler {
-  RecordedExchange(StoreClient& client, const StoreAddress& store)
-      : exchange(client, store, *this) {}
-
-  void OnMessage(Message& message) override { replies.push_back(message); }
-  void OnBroken(const Error& /*error*/) override { is_broken = true; }
-
-  template <typename Reply>
-  std::vector<Reply> ListReplies() const {
-    std::vector<Reply> typed;
-    for (const Message& reply : replies) {
-      if (const auto* match = std::get_if<Reply>(&reply)) typed.push_back(*match);
-    }
-    return typed;
-  }
-
-  std::vector<Message> replies;
-  bool is_broken = false;
-  Exchange exchange;
-};
 
 // The second gateway is confined, has a grant of volume kOwn, and talks to the store of node kA.
 class ConfinementTest : public testing::Test {
