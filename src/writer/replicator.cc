@@ -281,7 +281,7 @@ void Replicator::AdvanceCommit() {
     }
   }
   witness_.OnCommit();
-  batcher_.RecordCommit(loop_.GetTime() - window_.GetNumberingTime(quorum_seq),
+  batcher_.RecordCommit(loop_.GetTime() - window_.GetPushTime(quorum_seq),
                         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) +
                             window_.GetUnnumberedCost());
   if (attacher_.GetPhase() == Phase::kStarting) {
