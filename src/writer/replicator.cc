@@ -433,8 +433,7 @@ bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
   if (member.GetProgress().has_starved_replica) return true;
   if (next_seq > window_.GetCompletedSeq()) return false;
   return next_seq < window_.GetFirstSeq() ||
-         now - window_.GetCompletionTime(next_seq) >
-             kLagTolerance + window_.GetCommitLatency() / 2 + batcher_.GetWriteDelay();
+         now - window_.GetCompletionTime(next_seq) > kLagTolerance + window_.GetCommitLatency() / 2;
 }
 
 void Replicator::NumberEntries() {
