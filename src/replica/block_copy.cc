@@ -186,7 +186,9 @@ void BlockCopy::SaveCursor(uint64_t cursor_block) {
     progress_.unavailable_block.reset();
     progress_.logged_wait_reasons.clear();
   }
-  if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
+  // The last cursor makes the replica a complete copy, which a forced recovery may need.
+  const bool is_last = cursor_block >= core_.GetBlockCount();
+  if (!is_last && core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
   cursor_save_time_ = core_.loop.GetTime();
   core_.SaveMetadata();
 }
