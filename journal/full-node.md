@@ -41,7 +41,7 @@ That run had four client cores on the busy VM, and no control.
 
 ### What remains
 
-A closed loop with cold pages reaches 67% of the rate on small volumes: 13.4 against 9.2 µs a write on an idle EPYC VM. No function has more than 0.2 µs of the
+[Compactions are now spread over time](compaction-pacing.md). A closed loop with cold pages reaches 67% of the rate on small volumes: 13.4 against 9.2 µs a write on an idle EPYC VM. No function has more than 0.2 µs of the
 difference. It is page faults for the checksum pages, their CRCs and decoding, the test device's own sealing, and cache misses in the extent maps and groups. A bitmap of mapped
 extents did not remove the miss in `CountUnmappedExtents`. Huge pages for the checksums were not tried: one fault would then clear 2 MiB on the request path.
 
