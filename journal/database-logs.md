@@ -58,6 +58,9 @@ In the simulator, on a link of 64 MiB/s, a log's longest write takes 126 ms with
 ## What it costs, and what remains
 
 - The pages lose up to 14% of their rate. Their p99 rose by up to three quarters, and threefold in one run.
+- A latency that keeps alternating [holds the window near its minimum](bugs/varying_latency_limits_write_rate.md).
+- A log's write can be answered before an earlier, larger write that it overlaps, once the overlapped part of that write is numbered. The blocks still get both in order.
+  On NBD, a resend of the larger write after a gateway restart then replaces the log's, which [the guarantees](../docs/guarantees.md#resubmitted-writes) permit.
 - A volume starts with the full window, so the first burst after an attach still fills the queues once.
 - Only a write of less than 64 KiB passes, and the tracker follows eight logs in a volume. Other writes wait in the writer for as long as they waited in the path before.
 - The read of a log's next block could be made ahead of time. That was not built.

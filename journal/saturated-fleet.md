@@ -132,5 +132,5 @@ Sleeping shards were not tried, and [datagrams](gateway-write-path.md#packets-of
 
 - Under overload, a request that follows another may wait in the writer for up to 7/8 of the overload delay.
 - Under overload, members learn of a commit later by up to that delay. That widens [the window](gateway-write-path.md#quiet-volumes) in which an unnoticed rollback of the other copy loses the write.
-- A path that becomes slower for good counts as overloaded until the writer's session ends.
+- A path that becomes slower for good counts as overloaded until the writer's session ends, which [can double a write's latency](bugs/batcher_delays_writes_on_long_path.md).
 - Peers retain an idle volume's last entries for up to 1 s longer, and a dead writer's tail holds up a lightly loaded flusher for 2 s instead of 0.3.

@@ -25,7 +25,7 @@ counter in the in-flight region and resubmit in its order. Reads do not wait. Th
 `VhostUserDeviceTest.WriteWaitsUntilTheEarlierWritesThatItOverlapsArePublished` and `RestartKeepsTheOrderOfWritesAcrossQueues`.
 
 **Third fix, for one NBD connection.** The rule of vhost-user holds there already: entries commit in the order of their requests, so A's reply precedes B's, and
-that of any read that shows B. The open case was another. A write of over 64 KiB, or with a partial block, can commit as several entries, so a read could show A
+that of any read that shows B. (Since [the commit window](../database-logs.md), a small B can be answered before an A of over 64 KiB.) The open case was another. A write of over 64 KiB, or with a partial block, can commit as several entries, so a read could show A
 before A's reply. After a restart QEMU may send a queued B and a read before the resent A. The reply to such a read now follows A's (`MultiEntryWrites`), so a
 write that the client has read is never resent. The gateway compares the data, so a read that shows nothing of A does not wait on a full file system,
 unless A exceeds 4 MiB. The test is `ConnectionTest.ReplyToAReadThatShowsAPartOfAWriteFollowsTheReplyToThatWrite`.
