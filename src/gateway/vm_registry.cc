@@ -12,6 +12,8 @@ namespace {
 
 // QEMU waits at most 16 s between two attempts to reconnect an NBD disk, and a refusal takes 2 s.
 constexpr Duration kMaxNbdRetryInterval = 20s;
+constexpr Duration kFencedReconnectTimeout = 10s;
+constexpr Duration kFencedReconnectPollInterval = 10ms;
 // QEMU accepts any size at a reconnect, and fails to open a new disk within 1 GiB of INT64_MAX.
 constexpr uint64_t kFencedSizeBytes = (uint64_t{1} << 63) - kBlockSize;
 
@@ -28,6 +30,19 @@ std::string DescribeReplug(const ProcessState& state, ExportName name) {
                        name.Format());
   }
   return "";
+}
+
+// A fenced disk is in use during each of its reconnects, and no new disk can replace it then.
+// Resumes when `process` has no such disk of `volume_id`, or after kFencedReconnectTimeout.
+Task<> WaitForFencedReconnect(EventLoop& loop, const VmProcess& process, uint64_t volume_id) {
+  const auto is_reconnecting = [volume_id](const std::shared_ptr<VmDisk>& disk) {
+    return disk->saved->GetName().volume_id == volume_id && IsPlugged(*disk) &&
+           disk->has_lost_volume && disk->use_count > 0;
+  };
+  const TimePoint deadline = loop.GetTime() + kFencedReconnectTimeout;
+  while (std::ranges::any_of(process.disks, is_reconnecting) && loop.GetTime() < deadline) {
+    co_await Sleep(loop, kFencedReconnectPollInterval);
+  }
 }
 
 }  // namespace
@@ -255,6 +270,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
     if (disk) disk->has_lost_volume = IsVolumeLost(layout.error());
     if (disk) disk->refusal = layout.error().message;
     co_return std::unexpected(layout.error());
+  }
+  if (!disk && name.disk_number != 0) {
+    co_await WaitForFencedReconnect(loop_, process, layout->volume_id);
   }
   if (process.has_exited || std::ranges::any_of(process.disks, is_leaving)) {
     co_return MakeError(ErrorCode::kConflict, "process {} is leaving volume {}",

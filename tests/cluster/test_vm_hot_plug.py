@@ -149,16 +149,8 @@ def test_new_export_name_admits_a_new_disk_but_not_the_disconnected_one(hosts, h
     new_export_name = re.search("the export name '(.+)'", hosts.cluster.read_log("gateway0"))[1]
     request = vm.submit_write(0, "x")
     hosts.assert_refused(vm, request)
-
-    def add_between_reconnects():
-        """The old disk is in use during each of its reconnects, and cannot be replaced then."""
-        log_size = len(hosts.cluster.read_log("gateway0"))
-        error = vm.add_nbd_node("third", path, new_export_name)
-        assert not error or "already has volume" in hosts.cluster.read_log("gateway0")[log_size:]
-        return not error
-
     for _ in range(2):
-        hosts.cluster.wait_until(add_between_reconnects, "the new disk is admitted")
+        assert vm.add_nbd_node("third", path, new_export_name) is None
         hosts.wait_for_attachment("gateway0", vm)
         assert vm.run_qemu_io("third", f"read -q -P {ord('b')} 0 4k") == ""
         vm.delete_node("third")

@@ -1,5 +1,6 @@
 // The life of a VM's disks: exits, unplugs, restarts of the gateway and lost files.
 
+#include "io/concurrency.h"
 #include "tests/unit/gateway/vm_registry_fixture.h"
 
 namespace walbd::nbd {
@@ -109,6 +110,28 @@ TEST_F(VmRegistryTest, InterruptedDiskNeedsANumberAfterAnotherWriter) {
   RestartRegistry();
   EXPECT_THAT(GetRefusal(0), HasSubstr("already has volume disk"));
   EXPECT_TRUE(Open(0, numbered_name));
+}
+
+TEST_F(VmRegistryTest, NumberedDiskWaitsForTheReconnectOfAFencedDisk) {
+  ASSERT_TRUE(Open(1));
+  ReplaceVersion();
+  RestartRegistry();
+  ASSERT_FALSE(Open(1));
+  simulation.RunFor(1s);
+  disk.has_quorum = false;
+  Result<std::unique_ptr<ExportHandle>> fenced_handle;
+  TaskGroup reconnect;
+  reconnect.Spawn(AssignResult(registry->Open({kDiskName, 1}), fenced_handle));
+  simulation.RunFor(1s);
+  Timer quorum_timer(gateway_process, [this] { disk.has_quorum = true; });
+  quorum_timer.Start(1s);
+  EXPECT_EQ(GetRefusal(1, fmt::format("{}+1", kDiskName)), "");
+  EXPECT_FALSE(fenced_handle);
+}
+
+TEST_F(VmRegistryTest, NumberedDiskDoesNotReplaceAConnectedDisk) {
+  const auto handle = Open(1).value();
+  EXPECT_THAT(GetRefusal(1, fmt::format("{}+1", kDiskName)), HasSubstr("already has volume disk"));
 }
 
 TEST_F(VmRegistryTest, VmOlderThanALostDirectoryGetsOnlyTheVolumeThatNamesIt) {
