@@ -27,6 +27,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 - [Why uncommitted entries are spilled](spill.md)
 - [The throttle](throttle.md)
 - [One node with 200 full volumes](full-node.md)
+- [A full node at 150,000 writes/s](compaction-pacing.md)
 - [Sparse store files](sparse-files.md)
 - [Discards on a full overcommitted store](full-store-discards.md)
 - [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
@@ -42,6 +43,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 
 - [When commit marks leave](commit-marks.md)
 - [Delaying the third copy](third-copy.md)
+- [A saturated fleet: batches under overload](saturated-fleet.md)
 - [What to do about a slow third replica](slow-replica.md)
 - [Small requests beside bulk data](bulk-fairness.md)
 - [A database's log beside its checkpoints](database-logs.md)

@@ -4,6 +4,9 @@
 from the bare network, which machines are busy with what, and why are the last hosts last? One machine cannot answer it,
 because 600 nodes leave it no cores for a load. [`bench/phases`](benchmark-rows.md#separate-machines) records the run.
 
+The latest tables are those of [180 saturated nodes](saturated-fleet.md#180-nodes-where-the-time-goes), [block devices](block-device-latency.md), [a full node](compaction-pacing.md) and
+[one volume](parallel-sends.md#where-the-time-goes). The runs below precede them.
+
 ## 372 nodes at f941dda, before shards
 
 **This is 62% of the full size, because no more than 500 machines were available:** 372 nodes of one core, 124 hosts of two and

@@ -251,9 +251,10 @@ Task<Survey> StoreProbe::SurveyAllReplicas(const Topology& topology) {
   co_await queries_->WaitForReplies();
   StoreQueries late_queries(client_, survey, live_node_timeout_);
   late_queries.Start(topology, take_requests());
-  co_await late_queries.WaitForReplies();
+  // A later reply to the probe lists no replica, so it must not stand for the store's status.
   for (const auto& [store_id, request] : remaining_requests)
     survey.replies.emplace(store_id, survey_.replies.at(store_id));
+  co_await late_queries.WaitForReplies();
   queries_.reset();
   co_return survey;
 }

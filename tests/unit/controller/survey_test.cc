@@ -80,6 +80,19 @@ TEST_F(SurveyTest, ProbeOverlapsTheWaitForASilentStoreAndIncludesALateOne) {
     EXPECT_NE(survey.FindReply(store_id), nullptr);
 }
 
+// The first store's reply to the probe arrives while the survey waits for the last store.
+TEST_F(SurveyTest, ReplyToTheProbeAfterItsTimeoutIsNotTheStatusOfTheStore) {
+  const Topology topology = Await(ReadTopology(metadata_)).value();
+  processes_.front()->Pause();
+  processes_.back()->Pause();
+  StoreProbe probe(client_, topology, 2s);
+  simulation_.Schedule(1s, [this] { processes_.back()->Resume(); });
+  simulation_.Schedule(1500ms, [this] { processes_.back()->Pause(); });
+  simulation_.Schedule(2500ms, [this] { processes_.front()->Resume(); });
+  const Survey survey = Await(probe.SurveyAllReplicas(topology));
+  EXPECT_EQ(survey.FindReply(1), nullptr);
+}
+
 TEST_F(SurveyTest, ControllerSurveysWhenAnOutageTimesOutHoweverLongItsInterval) {
   GetStore(Create("vm")->members.front()).Stop();
   StartController({.node_down_timeout = 50s, .survey_interval = 40s});
