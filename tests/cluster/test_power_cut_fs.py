@@ -126,10 +126,7 @@ def test_f1_p5_slow_flusher_delays_writes_without_errors(cluster, disks, create_
         disk.send_command("delay", 100)
     load = volume.start_load(depth=256, read_percent=5)
     load.wait_for_writes(5 * JOURNAL_SIZE)
-    # On a busy machine, the load may be slower than the flusher for a while.
-    cluster.wait_until(lambda: any(cluster.get_statistic(node, "throttle_delay_ns") > 0
-                                   for node in NODES), "a store throttles the writes")
-    load.wait_for_writes(JOURNAL_SIZE)
+    assert any(cluster.get_statistic(node, "throttle_delay_ns") > 0 for node in NODES)
     assert load.get_counter("session_count") == 1
     for disk in disks.values():
         disk.send_command("delay", 0)
