@@ -36,16 +36,19 @@ class LayoutMerger {
     return own_snapshots_.HasId(snapshot_id) && !survivor_.LacksSnapshot(snapshot_id);
   }
 
-  // Returns the operation of that kind whose end the survivor's layout has and its log lacks.
+  // Returns the last operation of that kind whose end the survivor's layout has and its log lacks.
+  // It prefers a rollback whose snapshot the survivor has, such as that to an import's base.
   const EndedOperation* FindUnreachedOperation(bool is_flatten) const {
+    const EndedOperation* found = nullptr;
     for (const EndedOperation& operation : own_layout_.settings.ended_operations) {
       if (operation.IsFlatten() == is_flatten &&
           survivor_.committed_generation < operation.generation &&
-          plan_.survivor_position.seq < operation.last_seq) {
-        return &operation;
+          plan_.survivor_position.seq < operation.last_seq &&
+          (found == nullptr || HasSnapshot(operation.rollback.snapshot_id))) {
+        found = &operation;
       }
     }
-    return nullptr;
+    return found;
   }
 
   // Without a fork, a snapshot that only the survivor lists has been deleted.
@@ -104,9 +107,14 @@ class LayoutMerger {
       rollback.reset();
     }
     Rollback own_rollback = own_layout_.settings.rollback.value_or(Rollback());
-    if (own_rollback.IsConfirmed() && !HasFinishedImport(own_rollback)) {
+    const EndedOperation* ended = FindUnreachedOperation(/*is_flatten=*/false);
+    // The layout is from an import's confirmation, and the log lacks the new snapshot.
+    const bool needs_import_base = ended != nullptr &&
+                                   ended->generation == own_rollback.generation &&
+                                   !HasSnapshot(own_rollback.snapshot_id);
+    if (own_rollback.IsConfirmed() && !HasFinishedImport(own_rollback) && !needs_import_base) {
       plan_.description += "That replica stopped during a rollback or an incremental import";
-    } else if (const EndedOperation* ended = FindUnreachedOperation(/*is_flatten=*/false)) {
+    } else if (ended != nullptr) {
       own_rollback = ended->rollback;
       plan_.description += "That replica lacks writes of a rollback or an incremental import";
     } else {

@@ -14,12 +14,15 @@ namespace {
 constexpr int kMaxSettingsAttempts = 5;  // The controller changes the record during a replacement.
 constexpr size_t kMaxGrantCount = 32;
 
-// Records in `settings` the end of a rollback or a flatten that `volume` still has.
+// Records in `settings` the end of a rollback or a flatten that `volume` still has. An incremental
+// import ends two rollbacks, to its base and then to its new snapshot, and both stay recorded.
 Task<Status> RecordEndedOperation(ClusterAccess cluster, const VolumeStatus& volume,
                                   VolumeSettings& settings) {
   const VolumeSettings& previous = volume.record.layout.settings;
   EndedOperation ended{.generation = volume.record.layout.generation + 1};
-  if (previous.rollback && previous.rollback->IsConfirmed() && !settings.rollback) {
+  // Only an import's confirmation gives a confirmed rollback another id.
+  if (previous.rollback && previous.rollback->IsConfirmed() &&
+      (!settings.rollback || settings.rollback->id != previous.rollback->id)) {
     ended.rollback = *previous.rollback;
   } else if (previous.clone.HasParent() && !settings.clone.HasParent()) {
     ended.ancestors = previous.clone.ancestors;
@@ -36,7 +39,9 @@ Task<Status> RecordEndedOperation(ClusterAccess cluster, const VolumeStatus& vol
       ended.last_seq = std::max(ended.last_seq, member.replica->last_position.seq);
   }
   std::erase_if(settings.ended_operations, [&ended](const EndedOperation& operation) {
-    return operation.IsFlatten() == ended.IsFlatten();
+    const bool is_same_import =
+        !ended.IsFlatten() && operation.generation == ended.rollback.generation;
+    return operation.IsFlatten() == ended.IsFlatten() && !is_same_import;
   });
   settings.ended_operations.push_back(std::move(ended));
   co_return Status();

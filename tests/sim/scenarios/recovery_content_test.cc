@@ -194,6 +194,29 @@ TEST_F(SurvivorLayoutTest, EndedRollbackIsRepeatedOnlyIfTheLogEndsBeforeIt) {
   EXPECT_EQ(settings.rollback, rollback);
 }
 
+TEST_F(SurvivorLayoutTest, EndedImportIsUndoneOnlyIfTheSurvivorLacksItsSnapshot) {
+  const Rollback to_base{.id = 9, .snapshot_id = 1, .generation = 3};
+  const Rollback to_imported{.id = 11, .snapshot_id = 2, .generation = 5};
+  own_layout.settings.snapshots.records.push_back({2, "tuesday", kMiB});
+  survivor.missing_snapshot_ids = {2};
+  plan.survivor_position = {3, 50};
+  const auto merge_rollback = [&] {
+    plan.record.layout = own_layout;
+    Merge();
+    return settings.rollback;
+  };
+  own_layout.settings.ended_operations = {{.generation = 5, .last_seq = 100, .rollback = to_base}};
+  own_layout.settings.rollback = to_imported;
+  EXPECT_EQ(merge_rollback(), to_base);
+  own_layout.settings.ended_operations.push_back(
+      {.generation = 6, .last_seq = 102, .rollback = to_imported});
+  own_layout.settings.rollback.reset();
+  EXPECT_EQ(merge_rollback(), to_base);
+  survivor.missing_snapshot_ids = {};
+  plan.survivor_position = {3, 99};
+  EXPECT_EQ(merge_rollback(), to_imported);
+}
+
 TEST_F(SurvivorLayoutTest, ImportWhoseSnapshotTheSurvivorHasIsNotUndone) {
   own_layout.settings.rollback = Rollback{.id = 9, .snapshot_id = 1, .generation = 3};
   own_layout.settings.snapshots.request_generation = 4;
