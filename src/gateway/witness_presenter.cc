@@ -1,5 +1,7 @@
 #include "gateway/witness_presenter.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -7,6 +9,7 @@
 
 #include "base/backoff.h"
 #include "io/concurrency.h"
+#include "metadata/catalog_epoch.h"
 #include "writer/witness_keeper.h"
 
 namespace walbd {
@@ -16,6 +19,8 @@ constexpr Duration kRoundInterval = 500ms;
 constexpr size_t kMaxConcurrentLookups = 16;
 // A lookup learns that a silent member was replaced, or finds a record that etcd lacked.
 constexpr Duration kMaxLookupDelay = 600s;
+// They take 15 s, in which a node or a controller reports that etcd was restored.
+constexpr uint32_t kMaxFailedLookups = 3;
 
 }  // namespace
 
@@ -30,7 +35,11 @@ class WitnessPresenter::PendingVolume final : private MemberSession::Handler {
                        std::ranges::all_of(members_, &MemberSession::HasAnswered));
   }
   bool IsLookupDue() const { return loop_.GetTime() >= lookup_time_; }
-  void PostponeLookup() { lookup_time_ = loop_.GetTime() + lookup_delay_.TakeDelay(); }
+  bool MayBeDeleted() const { return failed_lookup_count_ >= kMaxFailedLookups; }
+  void RecordLookup(bool is_found) {
+    failed_lookup_count_ = is_found ? 0 : failed_lookup_count_ + 1;
+    lookup_time_ = loop_.GetTime() + lookup_delay_.TakeDelay();
+  }
 
   void SetLayout(const VolumeLayout& layout) {
     if (layout.generation <= generation_) return;
@@ -73,6 +82,7 @@ class WitnessPresenter::PendingVolume final : private MemberSession::Handler {
   EventLoop& loop_ = presenter_.client_.GetLoop();
   const CommitWitness witness_;
   uint64_t generation_ = 0;
+  uint32_t failed_lookup_count_ = 0;
   TimePoint lookup_time_ = loop_.GetTime();
   Backoff lookup_delay_{VolumeTracker::kSearchInterval, kMaxLookupDelay};
   std::optional<VolumeLayout> answered_layout_;
@@ -112,7 +122,28 @@ Task<> WitnessPresenter::RunRounds() {
       return RefreshLayout(due_ids[index], is_etcd_failing);
     };
     co_await RunConcurrently(loop, due_ids.size(), kMaxConcurrentLookups, refresh_layout);
+    const auto may_be_deleted = [this](uint64_t volume_id) {
+      const auto volume = volumes_.find(volume_id);
+      return volume != volumes_.end() && volume->second->MayBeDeleted();
+    };
+    if (!is_etcd_failing && std::ranges::any_of(due_ids, may_be_deleted))
+      co_await DropDeletedVolumes();
   }
+}
+
+// A witness outlasts its volume's tombstone. A lookup also fails if its search does, so only a
+// complete list shows that the record is absent.
+Task<> WitnessPresenter::DropDeletedVolumes() {
+  const Status is_confirmed = co_await RequireConfirmedCatalog(store_, "drop a witness");
+  if (!is_confirmed) co_return;
+  Catalog catalog(store_);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return;
+  absl::flat_hash_set<uint64_t> listed_ids;
+  for (const VolumeRecord& record : *records) listed_ids.insert(record.layout.volume_id);
+  std::erase_if(volumes_, [&listed_ids](const auto& entry) {
+    return entry.second->MayBeDeleted() && !listed_ids.contains(entry.first);
+  });
 }
 
 Task<> WitnessPresenter::RefreshLayout(uint64_t volume_id, bool& is_etcd_failing) {
@@ -132,7 +163,7 @@ Task<> WitnessPresenter::RefreshLayout(uint64_t volume_id, bool& is_etcd_failing
   }
   const auto volume = volumes_.find(volume_id);
   if (volume == volumes_.end()) co_return;
-  volume->second->PostponeLookup();
+  volume->second->RecordLookup(record.has_value());
   if (record) volume->second->SetLayout(record->layout);
 }
 

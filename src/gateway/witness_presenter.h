@@ -29,6 +29,7 @@ class WitnessPresenter {
   class PendingVolume;
 
   Task<> RunRounds();
+  Task<> DropDeletedVolumes();
   // Sets `is_etcd_failing` if the lookup fails for that reason, and does nothing if it is set.
   Task<> RefreshLayout(uint64_t volume_id, bool& is_etcd_failing);
 

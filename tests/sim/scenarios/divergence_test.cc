@@ -327,6 +327,19 @@ TEST_P(DivergenceTest, SessionThatEndsWithAllMembersCurrentLeavesNothingToPresen
   EXPECT_EQ(StartPresenter()->CountPendingVolumes(), 0);
 }
 
+TEST_P(DivergenceTest, WitnessOfAVolumeWithoutRecordOrTombstoneIsDroppedOnceEtcdAnswers) {
+  GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+  WitnessPresenter presenter(gateway.GetMetadata(), gateway.GetStoreClient(), gateway.GetName());
+  const uint64_t unknown_id = scenario.GetLayout(scenario.GetVolume()).volume_id + 1;
+  scenario.GetMetadataServer().SetDown(true);
+  presenter.SetWitness(unknown_id, {1, {{1, {1, 5}}, {2, {1, 4}}}});
+  scenario.RunFor(60s);
+  EXPECT_EQ(presenter.CountPendingVolumes(), 1);
+  scenario.GetMetadataServer().SetDown(false);
+  scenario.RunFor(60s);
+  EXPECT_EQ(presenter.CountPendingVolumes(), 0);
+}
+
 class LogProofTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LogProofTest, ScenarioTest::GetSeeds());
 
