@@ -114,6 +114,7 @@ PASSING_COMMANDS = [
     "virsh_migration --front-end nbd",
     "store/overcommit_full",
     "history/controller_truncates_witnessed_write",
+    "snapshots/recovery_exposes_partial_import",
     "history/recovery_prefers_unmarked_lagging_replica",
     # One disk has missed the write of a checksum page before format version 3.
     "store/lost_page_write_before_switch --control",
@@ -240,6 +241,7 @@ def test_table_lists_the_scripts_of_the_open_bugs():
     paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
     fixed_names = {SLOW_NODE_SCRIPT, "store/overcommit_full",
                    "history/controller_truncates_witnessed_write",
+                   "snapshots/recovery_exposes_partial_import",
                    "history/recovery_prefers_unmarked_lagging_replica"}
     assert table_names | fixed_names == {f"{path.parent.name}/{path.stem}" for path in paths}
     journal_text = "".join(read_open_bugs().values())
