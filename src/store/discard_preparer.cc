@@ -12,9 +12,20 @@ namespace {
 // A discard with a higher charge is prepared. SnapshotState::TryAdmit bounds the sum of the others.
 constexpr uint64_t kMaxUnpreparedCharge = 4096;
 
+struct PreparationState {
+  BlockRange remaining_blocks;
+  TimePoint wait_start_time;  // The end of the last step.
+};
+
+// The replica's appends wait for every step, and a checkpoint and a round separate the steps. A
+// step may therefore last as long as it has waited, which gives it half of the flusher's time.
 Task<Status> ApplyStep(SnapshotEditor& editor, ReplicaRecord& replica,
-                       std::shared_ptr<BlockRange> remaining_blocks) {
-  *remaining_blocks = co_await PreserveBeforeDiscard(editor, replica, *remaining_blocks);
+                       std::shared_ptr<PreparationState> state) {
+  const EventLoop& loop = editor.GetCore().loop;
+  const TimePoint deadline = loop.GetTime() + (loop.GetTime() - state->wait_start_time);
+  state->remaining_blocks =
+      co_await PreserveBeforeDiscard(editor, replica, state->remaining_blocks, deadline);
+  state->wait_start_time = loop.GetTime();
   co_return Status();
 }
 
@@ -48,16 +59,16 @@ Task<> DiscardPreparer::PreserveBlocks() {
   core_.loop.CountEvent("store.discard_prepared");
   // The flusher handles an index that cannot be loaded.
   std::ignore = co_await access_.LoadIndexes(DeltaList(1, replica_.snapshots->GetOpenDelta()));
-  const auto remaining_blocks = std::make_shared<BlockRange>(blocks_);
-  const auto apply = [&replica = replica_, remaining_blocks](SnapshotEditor& editor) {
-    return ApplyStep(editor, replica, remaining_blocks);
+  const auto state = std::make_shared<PreparationState>(blocks_, core_.loop.GetTime());
+  const auto apply = [&replica = replica_, state](SnapshotEditor& editor) {
+    return ApplyStep(editor, replica, state);
   };
   // The log changes only if another entry has replaced the discard.
   for (const LogPosition last_position = replica_.GetLastPosition();
-       remaining_blocks->count > 0 && replica_.GetLastPosition() == last_position;) {
+       state->remaining_blocks.count > 0 && replica_.GetLastPosition() == last_position;) {
     std::ignore = co_await access_.SubmitEdit(apply);
   }
-  if (remaining_blocks->count > 0) position_ = {};
+  if (state->remaining_blocks.count > 0) position_ = {};
   wake_timer_.Defer();
 }
 

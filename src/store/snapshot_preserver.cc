@@ -20,8 +20,10 @@ constexpr size_t kMaxConcurrentReplicas = 16;
 constexpr uint64_t kMaxPendingCopies = 256;
 constexpr size_t kMaxUnwrittenEntries = 16384;
 constexpr uint64_t kMaxResyncBlocksPerRound = 8192;
-// A step before a discard ends after this many blocks. A checksum page counts as several.
-constexpr uint64_t kDiscardStepBlocks = kExtentBlocks;
+// A step before a discard ends after the maximum block count, or after the minimum once its
+// deadline has passed. A checksum page counts as several blocks.
+constexpr uint64_t kMinDiscardStepBlocks = kExtentBlocks;
+constexpr uint64_t kMaxDiscardStepBlocks = 16 * kExtentBlocks;
 constexpr uint64_t kBlocksPerPageLoad = 32;
 // A round waits for the load of an index up to this size, which takes one read.
 constexpr uint64_t kMaxAwaitedIndexEntries = 64 * kIndexPageEntries;
@@ -46,7 +48,7 @@ class EntryPreserver {
   Task<> PreserveThrough(uint64_t last_seq);
   // Preserves what the first copy requests of a resync overwrite, and marks those requests.
   Task<> PreserveForCopies();
-  Task<BlockRange> PreserveBeforeDiscard(BlockRange blocks);
+  Task<BlockRange> PreserveBeforeDiscard(BlockRange blocks, TimePoint deadline);
 
  private:
   // Sets `target_` and `overlay_` for the entries that follow the preserved seq.
@@ -265,13 +267,14 @@ Task<> EntryPreserver::PreserveDiscard(BlockRange blocks) {
   }
 }
 
-Task<BlockRange> EntryPreserver::PreserveBeforeDiscard(BlockRange blocks) {
+Task<BlockRange> EntryPreserver::PreserveBeforeDiscard(BlockRange blocks, TimePoint deadline) {
   co_await SelectTarget();
   const ExtentMap& extents = replica_.extents;
   uint64_t step_block_count = 0;
   for (auto index = extents.FindNextIndex(GetFirstExtentIndex(blocks));
        index && *index < GetEndExtentIndex(blocks); index = extents.FindNextIndex(*index + 1)) {
-    if (step_block_count >= kDiscardStepBlocks) {
+    if (step_block_count >=
+        (core_.loop.GetTime() < deadline ? kMaxDiscardStepBlocks : kMinDiscardStepBlocks)) {
       const uint64_t first = uint64_t{*index} * kExtentBlocks;
       co_return BlockRange{first, static_cast<uint32_t>(blocks.GetEnd() - first)};
     }
@@ -362,7 +365,7 @@ Task<> EntryPreserver::CopyPendingBlocks() {
 }  // namespace
 
 Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& replica,
-                                       BlockRange blocks) {
+                                       BlockRange blocks, TimePoint deadline) {
   SnapshotState& state = editor.GetState();
   if (state.deltas.empty() || replica.is_deleted) co_return BlockRange();
   // Both stay empty, because the step changes no extent of the replica.
@@ -370,7 +373,7 @@ Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& re
   std::vector<ChecksumUpdate> checksum_updates;
   ExtentRelocator relocator(editor.GetCore(), checksum_updates, unmapped_extents);
   EntryPreserver preserver(editor.GetCore(), replica, editor, unmapped_extents, relocator);
-  co_return co_await preserver.PreserveBeforeDiscard(blocks);
+  co_return co_await preserver.PreserveBeforeDiscard(blocks, deadline);
 }
 
 void SnapshotPreserver::AddReplica(ReplicaRecord& replica, uint64_t last_seq) {

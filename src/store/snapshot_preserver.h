@@ -12,10 +12,10 @@
 namespace walbd {
 
 // For a SnapshotEdit. Preserves the first of `blocks` that a discard of them would copy, as many as
-// one round may. Returns the remaining blocks. It skips an extent that it cannot read or has no
-// space for.
+// one round may: 4 MiB, and up to 64 MiB before `deadline`. Returns the remaining blocks. It skips
+// an extent that it cannot read or has no space for.
 Task<BlockRange> PreserveBeforeDiscard(SnapshotEditor& editor, ReplicaRecord& replica,
-                                       BlockRange blocks);
+                                       BlockRange blocks, TimePoint deadline);
 
 // The step before a flush round for replicas with snapshots (journal/snapshots.md). It copies the
 // blocks that the round's entries overwrite or discard, applies the replicas' SnapshotEdits, and

@@ -57,6 +57,23 @@ TEST_F(RoundWorkTest, DiscardThatCopiesBlocksDoesNotHaltTheNeighbor) {
   EXPECT_EQ(harness_.Read(harness_.GetLog(), kVolumeBlocks), Tags(kVolumeBlocks.count, kHoleTag));
 }
 
+// The volume's later writes wait for the discard.
+TEST_F(RoundWorkTest, DiscardWaitsForFewRoundsOfASlowFlusher) {
+  constexpr Duration kSyncDelay = 100ms;
+  WriteEachExtent(kPartialBlockCount, 10000);
+  const Tags expected_tags = harness_.Read(harness_.GetLog(), kVolumeBlocks);
+  harness_.Mark(1);
+  harness_.Settle();
+  harness_.disk.GetOptions().get_extra_delay = [=](sim::DiskOperation operation, auto...) {
+    return operation == sim::DiskOperation::kSync ? kSyncDelay : Duration::zero();
+  };
+  const TimePoint start_time = harness_.process->GetTime();
+  harness_.Commit(MakeZero(kVolumeBlocks));
+  EXPECT_LT((harness_.process->GetTime() - start_time) / kSyncDelay, 8);
+  harness_.Flush(harness_.GetLog());
+  EXPECT_EQ(harness_.ReadSnapshot(1, kVolumeBlocks), expected_tags);
+}
+
 // A delta cannot adopt an extent that has an unflushed write.
 TEST_F(RoundWorkTest, WritesAfterADiscardDoNotTurnItsAdoptionsIntoCopies) {
   WriteEachExtent(kExtentBlocks, 10000);
