@@ -66,3 +66,8 @@ The replicas of a loaded store resync the blocks that they have missed, as after
 
 - The distributed replicas' extents are interleaved, so every shard has a delta page for most groups, and compactions write more of them than in a store that was filled with its shards.
 - One run of `hosts-closed` in release 0.4 [lost a third copy](measurements/release-0.4.md) on equal nodes. A move can cause that, but no log of that run shows whether one did.
+
+## What the tests no longer cover
+
+A model that checked the changed tests found two weaker than before. The simulator's `--shards` moves replicas far less often, and `LastCopyTest` moves none, although a distribution moves damaged replicas too.
+That model also saw one unreadable checksum page delay a distributing store's start by 136 s.

@@ -27,3 +27,38 @@ so that store still waits to open. No release has moved replicas from two shards
 **Cost.** While the source's checkpoint has no space, no journal of the store is freed.
 
 **Test.** `ShardMoveTest.StoreOpensOnAFullFileSystemAfterAPowerCutAtAnyWrite` and `ShardMoveTest.SourceThatWaitsForSpaceDoesNotRestoreADeletedReplica`.
+
+**The reproduction.** The first reproduction needs a move under load, which only release 0.4 makes. A second model checked that this version is as strict:
+
+```diff
+@@ -4,8 +4,10 @@
+ That node is killed when the target shard has checkpointed the replica (with --control: before any load). Another
+ file fills its file system, and the node is started again. An unrelated volume is deleted.
+ Expected: the store serves again, and the deletion frees its file system.
++Only release 0.4 moves a replica under load, so the cluster runs $WALBD_0_4 until the kill, and $WALBD starts the node.
+ """
+ from read_load import *
++from harness import WALBD
+
+
+ def run_briefly(cluster, name):
+@@ -39,7 +41,8 @@
+
+
+ def main():
+-    with Cluster(journal="64M", store="8G", node=NODE_SETTINGS, start=False) as cluster:
++    with Cluster(journal="64M", store="8G", node=NODE_SETTINGS, start=False,
++                 executable=os.path.abspath(os.environ.get("WALBD_0_4", "build-0.4/walbd"))) as cluster:
+         mount_store_file_systems(cluster, 300)
+         cluster.up()
+         create_volumes_in_first_shard(cluster)
+@@ -54,7 +57,7 @@
+         fill_file_system(cluster.path(node, "disk"))
+         count_starts = lambda: open(cluster.path(node, "log")).read().count(" serves ")
+         start_count = count_starts()
+-        cluster.start(node, wait=False)
++        cluster.start(node, wait=False, executable=WALBD)
+         if not expect(wait_for(lambda: count_starts() > start_count, 40), f"the store of {node} serves within 40 s"):
+             note(f"log of {node}:\n" + cluster.log(node, 3))
+             cluster.show()
+```
