@@ -172,12 +172,17 @@ Task<Result<ReadBlocksReply>> Repairer::ReadMatchingBlocks(Member source,
       .replica_id = source.replica_id, .ranges = ranges, .accepts_outdated_blocks = true};
   Result<ReadBlocksReply> reply = co_await core_.CallPeer(source, std::move(request));
   if (!reply) co_return reply;
-  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
-  if (!IsValidBlockData(reply->data, blocks.size()))
+  if (!IsValidBlockData(reply->data, CountBlocks(ranges)))
     co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);
+  co_await KeepMatchingBlocks(std::move(ranges), *reply);
+  co_return reply;
+}
+
+Task<> Repairer::KeepMatchingBlocks(std::vector<BlockRange> ranges, ReadBlocksReply& reply) {
+  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   std::ignore = co_await core_.ReadBlocks(std::move(ranges));  // It loads the checksums.
-  const BlockData data = std::exchange(reply->data, {});
-  BlockData& matching = reply->data;
+  const BlockData data = std::exchange(reply.data, {});
+  BlockData& matching = reply.data;
   const Buffer payload = Buffer::Allocate(data.payload.size());
   size_t payload_size = 0;
   for (uint32_t index = 0, offset = 0; index < blocks.size(); ++index) {
@@ -195,17 +200,31 @@ Task<Result<ReadBlocksReply>> Repairer::ReadMatchingBlocks(Member source,
     }
   }
   matching.payload = payload.Slice(0, payload_size);
-  reply->commit_seq = core_.log.GetCommitSeq();
-  reply->commit_epoch = core_.GetCommitPosition().epoch;
-  co_return reply;
+  reply.commit_seq = core_.log.GetCommitSeq();
+  reply.commit_epoch = core_.GetCommitPosition().epoch;
+}
+
+Task<bool> Repairer::WaitUntilStable(LogPosition position) {
+  auto is_stable = [this, position] {
+    core_.CommitIfInLog(position);
+    return core_.log.GetStableSeq() >= position.seq;
+  };
+  co_return co_await core_.WaitUntil(is_stable, kPeerTimeout);
 }
 
 Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   const std::unique_ptr<ReplicaLog::Copier> copier = core_.log.CreateCopier();
   Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source, ranges, core_.log.GetCommitSeq());
-  if (!reply && reply.error().code == ErrorCode::kUnavailable)
+  if (reply && reply->data.damaged_indexes.size() < CountBlocks(ranges)) {
+    // A version from beyond the log would mix times in a forced recovery or a snapshot. Once the
+    // log has caught up, the copier drops such a version.
+    const LogPosition peer_position{reply->commit_epoch, reply->commit_seq};
+    const bool has_caught_up = co_await WaitUntilStable(peer_position);
+    if (!has_caught_up) co_await KeepMatchingBlocks(ranges, *reply);
+  } else if (!reply && reply.error().code == ErrorCode::kUnavailable) {
     reply = co_await ReadMatchingBlocks(source, ranges);
+  }
   if (!reply) co_return;
   // A peer's hole may be a lost write (replica/hole_auditor.h), so it replaces no doubtful copy.
   const std::vector<uint64_t> requested_blocks = ExpandRanges(ranges);
@@ -220,14 +239,10 @@ Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   reply->data.damaged_indexes = std::move(unusable_indexes);
   PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
   if (blocks.intact_ranges.empty()) co_return;
-  // A snapshot would capture a version from beyond its marker. Once the log has caught up, the
-  // copier drops such a version.
+  // A matching block may belong to an entry that follows a marker and is not stable yet.
   if (reply->has_had_marker || core_.log.GetSnapshots().HasHadMarker()) {
-    auto has_caught_up = [this, position = LogPosition{reply->commit_epoch, reply->commit_seq}] {
-      core_.CommitIfInLog(position);
-      return core_.log.GetStableSeq() >= position.seq;
-    };
-    const bool is_in_time = co_await core_.WaitUntil(has_caught_up, kPeerTimeout);
+    const LogPosition position{reply->commit_epoch, reply->commit_seq};
+    const bool is_in_time = co_await WaitUntilStable(position);
     if (!is_in_time) co_return;
   }
   Future<> written;

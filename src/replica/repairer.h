@@ -59,6 +59,11 @@ class Repairer {
   // Returns the blocks of a peer that is behind or suspect. Those that differ from this replica's
   // stored hashes are reported as damaged.
   Task<Result<ReadBlocksReply>> ReadMatchingBlocks(Member source, std::vector<BlockRange> ranges);
+  // Reports the blocks of `reply` that differ from this replica's stored hashes as damaged, and
+  // sets its commit position to this replica's.
+  Task<> KeepMatchingBlocks(std::vector<BlockRange> ranges, ReadBlocksReply& reply);
+  // Returns false if the log is not stable up to `position` within kPeerTimeout.
+  Task<bool> WaitUntilStable(LogPosition position);
   Task<> CopyFromPeer(Member source, std::vector<BlockRange> ranges);
   // Forgets the blocks of `ranges` that are intact, and returns the others.
   Task<std::vector<BlockRange>> FindDamagedBlocks(std::vector<BlockRange> ranges);

@@ -127,6 +127,33 @@ TEST_P(RecoveryContentTest, SurvivorRepairsAnUnchangedBlockFromASuspectReplica) 
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), kDamagedRecoveryBlock), write_id);
 }
 
+// A newer block beneath a lagging log would make a forced recovery mix content of different times.
+TEST_P(RecoveryContentTest, LaggingReplicaRepairsOnlyUnchangedBlocks) {
+  SnapshotScenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 3);
+  scenario.RunFor(5s);
+  scenario.Partition(kFirstGateway, {kC});
+  scenario.DamageCopies(kC, 1);
+  scenario.DamageCopies(kC, 2);
+  scenario.WriteBlocks(client, 0, 2);
+  scenario.RunFor(200ms);
+  const Member member = scenario.GetMember(kC);
+  const ReadBlocksRequest request{.replica_id = member.replica_id,
+                                  .ranges = {{.first = 0, .count = 3}}};
+  const ReadBlocksReply before = scenario.CallStore(member.store, request).value();
+  ASSERT_THAT(before.data.damaged_indexes, ElementsAre(1, 2));
+  scenario.RunFor(5s);
+
+  const ReadBlocksReply after = scenario.CallStore(member.store, request).value();
+  ASSERT_EQ(after.commit_seq, before.commit_seq);
+  EXPECT_THAT(after.data.damaged_indexes, ElementsAre(1));
+  scenario.ClearFaults();
+  scenario.RunFor(10s);
+  EXPECT_THAT(scenario.CallStore(member.store, request).value().data.damaged_indexes,
+              ElementsAre());
+}
+
 TEST_P(RecoveryContentTest, NewReplicasNeedRoomForTheSnapshots) {
   SnapshotScenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
