@@ -135,6 +135,7 @@ each bug, and [known issues](../README.md#known-issues) lists the open ones.
 
 ## Measurements
 
+- [Release 0.4 and e83ea482](measurements/block-devices-and-database-logs.md)
 - [The runs of release 0.4](measurements/release-0.4.md)
 - [Development builds, release 0.1 and Ceph](measurements/development-builds.md)
 - [A fleet on one machine](measurements/fleet.md)
